@@ -31,7 +31,7 @@ use crate::cluster::overlay::Overlay;
 use crate::cluster::peer_clocks::PeerClocks;
 use crate::cluster::peers::Peers;
 use crate::message::Message;
-use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin, Query};
+use crate::message::query::{Answer, Ask, InternalQuery, InternalQueryId, Origin, Query, Ticket};
 use crate::persist::{Cache, Log, Pages};
 use crate::roster::{Change, Roster};
 use crate::storage::LogSeq;
@@ -213,10 +213,15 @@ impl Env {
             }
             // Many writes may be refused between two polls, and their values must not wait for the next.
             (&Origin::Search { machine, ticket, .. }, answer) if query.ask.value_bytes() > 0 => {
-                self.send(machine, Message::Answer { ticket, answer })
+                self.answer_search(machine, ticket, answer)
             }
             (_, answer) => self.answered.push((query, answer)),
         }
+    }
+
+    /// Answers one step of a search on `machine`.
+    pub fn answer_search(&mut self, machine: MachineId, ticket: Ticket, answer: Answer) {
+        self.send(machine, Message::Answer { ticket, answer: answer.pack(self.format()) })
     }
 
     #[inline]

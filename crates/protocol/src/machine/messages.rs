@@ -91,7 +91,7 @@ impl Machine {
                 Message::Query { ticket, ask, time_left: Some(_), .. }
                     if to_start.is_some_and(|start| start != self.env.start) && ask.is_change() =>
                 {
-                    self.env.send(from, Message::Answer { ticket, answer: Answer::lapsed() })
+                    self.env.answer_search(from, ticket, Answer::lapsed())
                 }
                 message => self.handle_message(from, clock, message),
             }
@@ -161,10 +161,7 @@ impl Machine {
                 let deadline = match admitted {
                     Ok(at) => Deadline { at, not_after },
                     Err(outcome) => {
-                        return env.send(
-                            from,
-                            Message::Answer { ticket, answer: Answer::Done { outcome, found: None } },
-                        );
+                        return env.answer_search(from, ticket, Answer::Done { outcome, found: None });
                     }
                 };
                 let asker = Origin::Search { machine: from, ticket, followed, party };

@@ -10,7 +10,6 @@ use super::identity::rivals::refusal_while_aside;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
-use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
 use crate::routing::{Finished, Owner};
@@ -140,7 +139,7 @@ impl Machine {
             let Question { asker, ask, deadline, seen, .. } = *query;
             match (asker, answer) {
                 (Origin::Search { machine, ticket, .. }, answer) => {
-                    self.env.send(machine, Message::Answer { ticket, answer })
+                    self.env.answer_search(machine, ticket, answer)
                 }
                 (Origin::Client { client, id, caller, .. }, answer) => match answer.take_receipt() {
                     (Answer::Done { outcome, found }, receipt) => {

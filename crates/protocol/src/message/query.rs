@@ -15,7 +15,7 @@ use crate::base::overload::value_budget::Claim;
 use crate::base::places::Holder;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
-use crate::{ClientId, MachineId, PartyId, Time};
+use crate::{ClientId, Format, MachineId, PartyId, Time};
 
 /// A question on its way through a replica. It passes through a dozen functions and queues, so only a pointer moves.
 pub type Query = Box<Question>;
@@ -179,6 +179,12 @@ pub enum Answer {
         removals: Box<Removals>,
         found: Option<Box<Found>>,
         receipt: Option<Receipt>,
+    },
+    /// The same as `Done`, for a failure. It needs format 10, and has this form only [between two machines](Answer::pack).
+    Failed {
+        failure: Failure,
+        reason: Reason,
+        found: Option<Box<Found>>,
     },
 }
 
@@ -369,6 +375,28 @@ impl Answer {
         }
     }
 
+    /// Returns the form in which it travels to another machine of a cluster in this format.
+    pub fn pack(self, format: Format) -> Answer {
+        match self {
+            Answer::Done { outcome: Outcome::Failed(failure), found } if format >= Format::V10 => {
+                Answer::Failed { reason: failure.reason, failure, found }
+            }
+            answer => answer,
+        }
+    }
+
+    /// Undoes [`Answer::pack`].
+    pub fn unpack(self) -> Answer {
+        let (reason, failure, found) = match self {
+            Answer::Failed { failure, reason, found } => (reason, failure, found),
+            Answer::Done { outcome: Outcome::Failed(failure), found } => {
+                (words::reason_in(&failure.message), failure, found)
+            }
+            answer => return answer,
+        };
+        Answer::Done { outcome: Outcome::Failed(Failure { reason, ..failure }), found }
+    }
+
     /// Undoes [`Answer::served`].
     pub fn take_receipt(self) -> (Answer, Option<Receipt>) {
         match self {
@@ -376,12 +404,6 @@ impl Answer {
             Answer::Explained { mut page, removals, found, receipt } => {
                 page.removals = Some(*removals);
                 (Answer::Done { outcome: Outcome::Changes(page), found }, receipt)
-            }
-            Answer::Done { outcome: Outcome::Failed(mut failure), found }
-                if failure.reason == Reason::Other =>
-            {
-                failure.reason = words::reason_in(&failure.message);
-                (Answer::Done { outcome: Outcome::Failed(failure), found }, None)
             }
             answer => (answer, None),
         }
@@ -394,4 +416,21 @@ impl Answer {
     pub fn failed(kind: FailureKind, explanation: impl Into<Explanation>) -> Answer {
         Answer::Done { outcome: Outcome::failed(kind, explanation), found: None }
     }
+}
+
+#[test]
+fn a_failure_keeps_its_reason_between_machines_and_only_format_9_needs_its_words() {
+    let after_travel = |format, message: &str| {
+        let failure = Failure { reason: Reason::Expired, ..Failure::new(FailureKind::Invalid, message) };
+        let sent = crate::codec::encode(
+            &Answer::Done { outcome: Outcome::Failed(failure), found: None }.pack(format),
+        );
+        match crate::codec::decode::<Answer>(&sent).unwrap().unpack() {
+            Answer::Done { outcome: Outcome::Failed(failure), .. } => failure.reason,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(after_travel(Format::V9, words::EXPIRED), Reason::Expired);
+    assert_eq!(after_travel(Format::V9, "in other words"), Reason::Other);
+    assert_eq!(after_travel(Format::V10, "in other words"), Reason::Expired);
 }
