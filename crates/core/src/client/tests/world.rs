@@ -283,7 +283,7 @@ impl World {
         let (delay, failure) = match self.moods[machine] {
             Mood::Frozen | Mood::Dead => return None,
             Mood::Outdated => {
-                let reason = rightlink_wire::WireError::UnknownOp { id: request.id }.to_string();
+                let reason = rightlink_wire::Reason::TooNew.saying(rightlink_wire::words::UNKNOWN_OPERATION);
                 return Some((1, Response::plain(request.id, Outcome::failed(FailureKind::Invalid, reason))));
             }
             _ if is_ahead => {
