@@ -19,8 +19,9 @@ const FIRST_WINDOW_BYTES: usize = 8 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 const MAX_UNDER_WAY: usize = 4096;
 const MAX_GROWTH: f64 = 4.0;
-/// What is under way should take no longer than this, or an eighth of the timeout, beyond the quickest answer.
-const LONGEST_QUEUE: Duration = Duration::from_millis(500);
+/// The last operation of a window should wait this long behind the others, or a round trip if that is longer, but at most a
+/// quarter of the timeout.
+const QUEUE: Duration = Duration::from_millis(500);
 /// Until a call has been answered, it takes each value to be this large.
 const FIRST_VALUE_BYTES: usize = 512;
 
@@ -90,7 +91,7 @@ impl Bulk {
             }
             let Some(((tag, bytes, behind, began), answer)) = under_way.next().await else { break };
             bytes_under_way -= bytes;
-            room = lock(window).adjust(behind, began.elapsed(), answer.as_ref().err());
+            room = lock(window).adjust(bytes, behind, began.elapsed(), answer.as_ref().err());
             let value = answer.as_ref().ok().and_then(|answer| answer.value.as_ref());
             largest_value = largest_value.max(Some(value.map_or(0, Bytes::len)));
             keep(tag, answer)?;
@@ -121,26 +122,23 @@ fn lock(window: &Mutex<Window>) -> MutexGuard<'_, Window> {
 #[derive(Debug)]
 struct Window {
     bytes: usize,
-    longest_queue: Duration,
-    /// The time of an answer that waited behind little. If even that is slow, a smaller window would not help.
+    timeout: Duration,
+    /// The time of an answer that waited behind no other. If even that is slow, a smaller window would not help.
     quickest: Duration,
 }
 
 impl Window {
     fn new(timeout: Duration) -> Window {
-        Window {
-            bytes: FIRST_WINDOW_BYTES,
-            longest_queue: LONGEST_QUEUE.min(timeout / 8),
-            quickest: Duration::ZERO,
-        }
+        Window { bytes: FIRST_WINDOW_BYTES, timeout, quickest: Duration::ZERO }
     }
 
-    /// Notes the end of an operation that was the last of `behind` bytes under way, and returns the new size.
-    fn adjust(&mut self, behind: usize, took: Duration, error: Option<&Error>) -> usize {
+    /// Notes the end of an operation of so many `bytes`, which was the last of `behind` bytes under way. Returns the new size.
+    fn adjust(&mut self, bytes: usize, behind: usize, took: Duration, error: Option<&Error>) -> usize {
         self.bytes = match error {
             None => {
-                self.quickest = if behind <= FIRST_WINDOW_BYTES / 4 { took } else { self.quickest.min(took) };
-                let growth = (self.quickest + self.longest_queue).div_duration_f64(took).min(MAX_GROWTH);
+                self.quickest = if behind == bytes { took } else { self.quickest.min(took) };
+                let queue = QUEUE.max(self.quickest).min(self.timeout / 4);
+                let growth = (self.quickest + queue).div_duration_f64(took).min(MAX_GROWTH);
                 let fitting = (behind as f64 * growth) as usize;
                 if growth >= 1.0 { self.bytes.max(fitting) } else { self.bytes.min(fitting) }
             }
@@ -163,13 +161,13 @@ mod tests {
     use super::*;
 
     /// Sends 30 full windows over a link, and returns the last one's size and the longest that an answer took.
-    fn settle(round_trip: Duration, bytes_a_second: f64) -> (usize, Duration) {
+    fn settle(round_trip: Duration, bytes_a_second: f64, record_bytes: usize) -> (usize, Duration) {
         let (mut window, mut longest) = (Window::new(Duration::from_secs(10)), Duration::ZERO);
         for _ in 0..30 {
-            for behind in (1024..=window.bytes).step_by(1024) {
+            for behind in (record_bytes..window.bytes + record_bytes).step_by(record_bytes) {
                 let took = round_trip + Duration::from_secs_f64(behind as f64 / bytes_a_second);
                 longest = longest.max(took);
-                window.adjust(behind, took, None);
+                window.adjust(record_bytes, behind, took, None);
             }
         }
         (window.bytes, longest)
@@ -178,13 +176,15 @@ mod tests {
     #[test]
     fn a_window_fills_a_wide_link_however_long_it_is() {
         for round_trip in [1, 600, 3000].map(Duration::from_millis) {
-            assert_eq!(settle(round_trip, 100e6).0, MAX_WINDOW_BYTES);
+            for record_bytes in [200, 64 << 10] {
+                assert_eq!(settle(round_trip, 100e6, record_bytes).0, MAX_WINDOW_BYTES);
+            }
         }
     }
 
     #[test]
     fn a_window_does_not_flood_a_narrow_link() {
-        let (bytes, longest) = settle(Duration::from_millis(50), 32e3);
+        let (bytes, longest) = settle(Duration::from_millis(50), 32e3, 1024);
         assert!(bytes > FIRST_WINDOW_BYTES && longest < Duration::from_secs(1), "{bytes} bytes, {longest:?}");
     }
 }
