@@ -202,6 +202,5 @@ fn currency(query: &Query, core: &mut Core, env: &mut Env) -> Passage {
 /// Whether the write may put a record or a tombstone into the leaf of its first key.
 #[inline]
 fn may_add_page(write: &Write) -> bool {
-    (write.value().is_some() || write.declaration().access == Access::Replace)
-        && !matches!(write, Write::PutIfAbsent { .. })
+    write.value().is_some() || write.declaration().access == Access::Replace
 }
