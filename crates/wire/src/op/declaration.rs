@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 
 use super::{Fill, Op, Scan, Write};
+use crate::FORMAT;
 
 /// See the [module](self). It has no default, so that an operation must decide each field.
 ///
@@ -136,6 +137,16 @@ impl<'a> Keys<'a> {
 }
 
 impl Op {
+    /// Whether its declaration agrees with itself. Only a [`Write`] has an id and a log entry, so nothing else may change records.
+    pub(super) fn is_soundly_declared(&self) -> bool {
+        let Declaration { keys, access, server, format, .. } = self.declaration();
+        let writes = matches!(access, Access::Add | Access::Replace | Access::Erase);
+        writes == matches!(self, Op::Write { .. })
+            && (!writes || server == Server::Leader)
+            && keys.point().is_none() == (server == Server::Machine)
+            && FORMAT.reads.contains(format)
+    }
+
     /// The place in the key space where the operation begins.
     #[inline]
     pub fn point(&self) -> Option<Point<'_>> {

@@ -141,6 +141,7 @@ impl Op {
 
     /// Says what is wrong with the operation, if anything is.
     pub fn validate(&self) -> Result<(), String> {
+        debug_assert!(self.is_soundly_declared(), "{:?}", self.declaration());
         let keys = self.declaration().keys;
         match self {
             Op::Get { .. }
