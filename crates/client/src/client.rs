@@ -252,7 +252,7 @@ impl Client {
                 Err(error) if begun => {
                     let (reached, reason) = (ScanKey::show(&from), error.reason());
                     let reason = format!("the keys before {reached} are removed, and then: {reason}");
-                    return Err(Error::Unknown { reason: reason.into() });
+                    return Err(Error::Unknown { reason: error.why().saying(reason) });
                 }
                 Err(error) => return Err(error),
             }

@@ -96,7 +96,11 @@ pub struct Failure {
 impl Failure {
     pub fn new(kind: FailureKind, explanation: impl Into<Explanation>) -> Failure {
         let Explanation { text: message, reason, may_be_cut_off } = explanation.into();
-        debug_assert!(words::convey(&message, reason), "49cb1986 would not find {reason:?} in: {message}");
+        // This also finds a failure that was made of another's message, and has lost its reason.
+        debug_assert!(
+            words::agree(&message, reason),
+            "49cb1986 would not take this for {reason:?}: {message}"
+        );
         Failure { kind, message, range: None, may_be_cut_off, reason }
     }
 

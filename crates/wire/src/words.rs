@@ -49,7 +49,12 @@ pub fn reason_in(message: &str) -> Reason {
     FROZEN.iter().find(|(words, _)| message.contains(words)).map_or(Reason::Other, |&(_, reason)| reason)
 }
 
-/// Whether that release would find the reason in this message, or knows no such reason.
-pub(crate) fn convey(message: &str, reason: Reason) -> bool {
-    reason_in(message) == reason || FROZEN.iter().all(|&(_, frozen)| frozen != reason)
+/// Whether that release would take this message for what the reason says, as far as it knows reasons.
+pub(crate) fn agree(message: &str, reason: Reason) -> bool {
+    match (reason, reason_in(message)) {
+        // The roster gives its own refusals in words alone.
+        (Reason::Other, Reason::TooNew) => true,
+        (_, Reason::Other) => FROZEN.iter().all(|&(_, frozen)| frozen != reason),
+        (_, found) => found == reason,
+    }
 }

@@ -421,7 +421,11 @@ impl Answer {
 #[test]
 fn a_failure_keeps_its_reason_between_machines_and_only_format_9_needs_its_words() {
     let after_travel = |format, message: &str| {
-        let failure = Failure { reason: Reason::Expired, ..Failure::new(FailureKind::Invalid, message) };
+        let failure = Failure {
+            reason: Reason::Expired,
+            message: message.into(),
+            ..Failure::new(FailureKind::Invalid, "")
+        };
         let sent = crate::codec::encode(
             &Answer::Done { outcome: Outcome::Failed(failure), found: None }.pack(format),
         );

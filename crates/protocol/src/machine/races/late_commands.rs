@@ -215,3 +215,18 @@ fn a_forwarded_write_gains_no_time_from_a_leader_that_lags() {
         assert_eq!(trio.call(leader, get()), found(expected));
     }
 }
+
+/// Only that reason brings its client a stamp, from which to reckon another deadline.
+#[test]
+fn a_search_that_is_past_its_deadline_says_that_it_has_lapsed() {
+    let mut trio = Trio::new();
+    let [_, follower, _] = trio.roles();
+    let env = &trio.machine(follower).env;
+    let passed = Reading { stamp: Stamp(1), run: env.clock.run(env.start) };
+    let request = trio.submit_valid(Validity::until(Some(passed)), follower, put("late"));
+    let outcome = trio.wait(request);
+    assert!(
+        matches!(&outcome, rightlink_wire::Outcome::Failed(failure) if failure.is_lapsed()),
+        "{outcome:?}"
+    );
+}
