@@ -50,6 +50,32 @@ fn lines_that_were_left_in_a_pipe_are_printed_again() {
     assert_eq!(again(), "");
 }
 
+/// Node.js, for one, gives its children sockets in place of pipes.
+#[test]
+fn lines_that_were_left_in_a_socket_are_printed_again() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put a v").succeeds();
+    cluster.run("put b v").succeeds();
+    let start = || {
+        let (reader, output) = std::os::unix::net::UnixStream::pair().unwrap();
+        let output = std::os::fd::OwnedFd::from(output);
+        (Command::new(BINARY).args(arguments(&cluster)).stdout(output).spawn().unwrap(), reader)
+    };
+    let (mut feed, mut reader) = start();
+    reader.read_exact(&mut [0; "put\ta\tv\n".len()]).unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    drop(reader);
+    feed.wait().unwrap();
+    let again = || {
+        let (mut feed, reader) = start();
+        let lines = std::io::read_to_string(reader).unwrap();
+        assert!(feed.wait().unwrap().success());
+        lines
+    };
+    assert!(again().ends_with("put\tb\tv\n"));
+    assert_eq!(again(), "");
+}
+
 #[test]
 fn lines_in_a_file_are_synced_before_the_cursor_passes_them() {
     let cluster = Cluster::up(1, "");

@@ -2,6 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,11 +13,12 @@ use rightlink_client::{ChangePage, Feed};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, fstat, fsync};
 use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::ioctl::{Getter, Opcode, ioctl};
 use tempfile::NamedTempFile;
 
 /// Saving the cursor takes a sync, so it is not done for every page.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// No event says that a pipe has become empty, so it is looked at this often.
+/// No event says that a pipe or a socket has become empty, so it is looked at this often.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 5_000_000 };
 
 /// Saves on a thread of its own, so that a slow sync holds up no line.
@@ -87,16 +89,16 @@ impl Saver {
     }
 }
 
-/// Waits until the first `bytes` of the output are synced in their file or have left their pipe. Returns false if they never will.
+/// Waits until the first `bytes` of the output are synced in their file or have left their pipe or socket. Returns false if they never will.
 fn await_delivery(bytes: u64, printed: &AtomicU64) -> io::Result<bool> {
     let output = io::stdout();
+    // The count is read before the queue, so lines that are printed meanwhile can only make this wait longer.
+    let mut count = printed.load(SeqCst);
+    let is_enough = |queued| std::mem::replace(&mut count, printed.load(SeqCst)) >= bytes + queued;
     match FileType::from_raw_mode(fstat(&output)?.st_mode) {
         FileType::RegularFile => Ok(fsync(&output).map(|()| true)?),
-        FileType::Fifo => {
-            // The count is read before the pipe, so lines that are printed meanwhile can only make this wait longer.
-            let mut count = printed.load(SeqCst);
-            await_pipe(|queued| std::mem::replace(&mut count, printed.load(SeqCst)) >= bytes + queued)
-        }
+        FileType::Fifo => await_pipe(is_enough),
+        FileType::Socket => await_socket(is_enough),
         _ => Ok(true),
     }
 }
@@ -112,6 +114,28 @@ pub fn await_pipe(mut is_enough: impl FnMut(u64) -> bool) -> io::Result<bool> {
         has_reader = retry_on_intr(|| poll(&mut pipe, Some(&LOOK_EVERY)))? == 0;
     }
     Ok(true)
+}
+
+/// Does the same for a socket. That forgets what it held when its reader leaves, so only what it says before then counts.
+fn await_socket(mut is_enough: impl FnMut(u64) -> bool) -> io::Result<bool> {
+    let output = io::stdout();
+    loop {
+        let has_left_queue = is_enough(queued_in(&output)?);
+        let pause = if has_left_queue { Timespec::default() } else { LOOK_EVERY };
+        let mut socket = [PollFd::new(&output, PollFlags::empty())];
+        let has_reader = retry_on_intr(|| poll(&mut socket, Some(&pause)))? == 0;
+        if has_left_queue || !has_reader {
+            return Ok(has_reader);
+        }
+    }
+}
+
+/// Returns at least the bytes that a local reader has yet to read, or that another computer has yet to acknowledge.
+#[expect(unsafe_code, reason = "a socket's send queue has no safe interface")]
+fn queued_in(socket: &impl AsFd) -> io::Result<u64> {
+    // SAFETY: For a socket this request writes one `int`, and changes nothing.
+    let queued = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new()) }?;
+    Ok(queued as u64)
 }
 
 /// Keeps other runs from this cursor while the returned file is open. The cursor's own file is replaced at each save.
