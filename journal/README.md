@@ -132,6 +132,8 @@ that the work began from.
 | [format-9](format-9.md) | One new format for all the fixes that need one |
 | [overlapping-backups](overlapping-backups.md) | Letting any commands on one backup overlap |
 | [why-a-record-went](why-a-record-went.md) | How a backup tells a delete from an expiry |
+| [holds](holds.md) | Why expiry waits for a backup, and how a group says what it has forgotten |
+| [resumed-backups](resumed-backups.md) | Why a resumed backup ends with an increment |
 
 ## Patches
 
@@ -417,7 +419,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [338](bug-338-increment-vouches-for-lost-files.md) | An increment vouched for a backup that lacked a file | fixed |
 | [339](bug-339-advice-to-discard-a-backup.md) | `backup` advised discarding the only copy | fixed |
 | [340](bug-340-restore-at-without-an-end.md) | `restore --at` took later writes from a backup of format 7 | fixed |
-| [341](bug-341-corrected-scan-expires.md) | A scan that was corrected and then expired is restored with its old value | open |
+| [341](bug-341-corrected-scan-expires.md) | A scan that was corrected and then expired is restored with its old value | fixed |
 | [342](bug-342-share-restores-into-wrong-cluster.md) | A share of a restore wrote into a cluster with other records | fixed |
 | [343](bug-343-partial-backup-skips-live-ranges.md) | `--partial` left out live ranges | fixed |
 | [344](bug-344-restore-of-a-growing-backup.md) | An interrupted restore of a growing backup was refused | fixed |

@@ -1,6 +1,6 @@
 # Bug 341: a scan that was corrected and then expired is restored with its old value
 
-Status: partly fixed
+Status: fixed from format 10 on, by [holds](holds.md). The rest of this entry is from before them.
 
 ## How it showed
 
@@ -38,7 +38,7 @@ The part about an interrupted increment had nothing to do with the argument, and
 
 ## Test
 
-`backup_losses::a_point_does_not_claim_the_writes_of_scans_that_may_have_expired`. It fails with `ddb46317`. `a_scan_that_is_deleted_just_before_or_after_its_expiry_leaves_the_backup` is for deletes. The case `341` of the known issues shows the old value, and `known_341_*` a delete that thousands follow.
+`processes/backup_holds.rs`, and in `backup_losses.rs` the two tests that name this bug.
 
 ## Cost
 

@@ -37,7 +37,9 @@ An expiry's note reaches back to the start of its depot, and so replaces the las
 
 A backup that began before `finalize` changes over after a whole pass in which every page reported. It then treats the retention as ended, which spares all that may have expired unreported and copies again what is left.
 
-## What it costs
+## What it cost in format 9
+
+The rationing below has since given way to [holds](holds.md#deletes).
 
 The cluster does not know its backups, so the notes are bounded by room and not by time. An exact account for a backup of any age would need a key for every delete that was ever made.
 

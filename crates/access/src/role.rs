@@ -21,7 +21,7 @@ pub enum Role {
     Admin,
     /// Reads any key and the cluster's state. It changes nothing.
     Reader,
-    /// A reader that may also report a backup, which resets the alert on the last one's age.
+    /// A reader that may also report a backup, which resets the alert on the last one's age, and have expiry wait for it.
     Backup,
     /// Reads and writes the keys of some depots.
     Scanner(Grant),
@@ -101,7 +101,7 @@ impl Role {
             (Role::Admin, _) => Ok(()),
 
             (Role::Reader | Role::Backup, Op::Admin(request)) => match codec::decode(request) {
-                Ok(AdminRequest::NoteBackup(_)) => {
+                Ok(AdminRequest::NoteBackup(_) | AdminRequest::PlaceHold { .. }) => {
                     require(*self == Role::Backup, "may not report a backup, which takes the role `backup`")
                 }
                 Ok(AdminRequest::Announce {
@@ -129,6 +129,9 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
+                Ok(AdminRequest::PlaceHold { .. }) => {
+                    require(depots.is_none(), "may not hold back other depots' expiry")
+                }
                 // Without a revision, these take a counter no further than the clocks of its group.
                 Ok(AdminRequest::RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }) => Ok(()),
                 Ok(AdminRequest::RaiseRevisions { key, past: rightlink_wire::Revision::NONE, .. }) => {

@@ -139,7 +139,8 @@ fn what(act: &Act) -> String {
         Act::Set(Setting::ParcelIndex(is_on)) => {
             format!("parcel-index {}", if *is_on { "on" } else { "off" })
         }
-        Act::Set(Setting::Revoke(name) | Setting::Reinstate(name)) => name.clone(),
+        Act::Set(Setting::MaxHold(span)) => format!("max-hold {}", format_duration(*span)),
+        Act::Set(Setting::Revoke(name) | Setting::Reinstate(name) | Setting::Release(name)) => name.clone(),
         Act::Drain(machine) | Act::CancelDrain(machine) | Act::Vouch(machine) => machine.to_string(),
         Act::AcceptLoss(groups) if groups.is_empty() => "a step of a recovery".into(),
         Act::AcceptLoss(groups) => {

@@ -10,6 +10,7 @@ pub mod diagnosis;
 pub mod fleet;
 mod forecast;
 mod group;
+mod holds;
 mod indirect;
 mod lag;
 mod nodes;

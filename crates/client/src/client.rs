@@ -370,7 +370,7 @@ impl Client {
         reading.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
     }
 
-    fn call(&self, op: Op) -> impl Future<Output = Result<Answer, Error>> {
+    pub(crate) fn call(&self, op: Op) -> impl Future<Output = Result<Answer, Error>> {
         self.call_presenting(op, Seen::default())
     }
 

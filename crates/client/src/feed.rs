@@ -3,7 +3,9 @@
 use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use rightlink_core::Time;
+use rightlink_core::admin::AdminRequest;
 use rightlink_core::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
+use rightlink_core::roster::Place;
 use rightlink_tree::{Fences, Revision};
 use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Reason, Receipt, Scan, Seen, words};
 use tokio::time::{Instant, sleep, timeout};
@@ -80,6 +82,12 @@ impl Client {
             }
         }
         Ok(feed.poller.cursor().found().encode())
+    }
+
+    /// Has expiry wait for a reader that has got to this place, or with none no longer. It exists for `rightlink backup`.
+    #[doc(hidden)]
+    pub async fn place_hold(&self, name: &str, place: Option<Place>) -> Result<(), Error> {
+        self.call(Op::from(&AdminRequest::PlaceHold { name: name.into(), place })).await.map(drop)
     }
 }
 

@@ -34,9 +34,11 @@ impl ScriptKey {
         ScriptKey { parcel: self.parcel + 1, ..self }
     }
 
-    /// Returns the key of a real scan of `parcel`, whose time is this key's number. It lies just before the depot's other keys.
-    pub fn scan_of(self, parcel: &str) -> Bytes {
-        [&self.bytes()[..4], &u64::from(self.parcel).to_be_bytes(), parcel.as_bytes()].concat().into()
+    /// Returns the key of a real scan of `parcel`, whose time is this key's number after `first_date`. It lies just before the depot's other keys.
+    pub fn scan_of(self, parcel: &str, first_date: u64) -> Bytes {
+        [&self.bytes()[..4], &(first_date + u64::from(self.parcel)).to_be_bytes(), parcel.as_bytes()]
+            .concat()
+            .into()
     }
 
     /// Padded, so that the bytes sort as the numbers do. Depot 255 lies in the parcel index's range.

@@ -15,6 +15,8 @@ use crate::{Flop, Result, malformed};
 
 /// Far more than any failover takes, so that no script depends on a timer's length.
 const TIMEOUT_S: u64 = 10;
+/// In microseconds since 1970.
+const YEAR_2001: u64 = 1_000_000_000_000_000;
 
 /// A scan that has pages still to come.
 pub struct OpenScan(ClientNo, Scan);
@@ -33,8 +35,13 @@ impl Stage {
             Some(other) => return Err(malformed(format!("`{other}` is no condition"))),
         };
         let (mut ended, parcel) = (Vec::new(), line.option("parcel"));
+        let is_old = line.option_or("is-old", false)?;
         for key in ScriptKey::parse_all(line)? {
-            let key = parcel.map_or(key.bytes(), |parcel| key.scan_of(parcel));
+            let key =
+                parcel.map_or(key.bytes(), |parcel| key.scan_of(parcel, if is_old { YEAR_2001 } else { 0 }));
+            if is_old {
+                self.world.allow_expiry(&key, self.world.now());
+            }
             self.puts += 1;
             let value = value.map_or(format!("put {}", self.puts), String::from);
             let value = format!("{value:padded_len$}").into();
@@ -127,6 +134,7 @@ impl Stage {
         if tally.held_back > MAX_HELD_BACK {
             return Err(Flop::Unmet(format!("the feed was refused {} times", tally.held_back)));
         }
+        let seen = if self.mirror.keeper().is_inexact { seen + ", some forgotten" } else { seen };
         let seen = if tally.is_rolled_back { ROLLED_BACK.into() } else { seen };
         if seen == expected { Ok(seen) } else { Err(Flop::Unmet(format!("the feed gave `{seen}`"))) }
     }
@@ -141,12 +149,23 @@ impl Stage {
         }
     }
 
+    /// Has expiry wait for what the reader of the change feed has yet to see.
+    pub fn place_hold(&mut self) -> Result<()> {
+        self.require(&self.mirror.hold("reader"))
+    }
+
+    /// Has every dated scan expire after an hour.
+    pub fn set_retention(&mut self) -> Result<()> {
+        self.require(&self.world.retention(Duration::from_secs(3600), &format!("0-{}", u32::MAX)))
+    }
+
     pub fn switch_index(&mut self, word: &str) -> Result<()> {
-        let request = Op::from(&AdminRequest::Set(Setting::ParcelIndex(word == "on")));
-        self.call(request)?
-            .result
-            .map(drop)
-            .map_err(|error| Flop::Unmet(format!("the switch gave {error:?}")))
+        self.require(&AdminRequest::Set(Setting::ParcelIndex(word == "on")))
+    }
+
+    fn require(&mut self, request: &AdminRequest) -> Result<()> {
+        let result = self.call(Op::from(request))?.result;
+        result.map(drop).map_err(|error| Flop::Unmet(format!("{request:?} gave {error:?}")))
     }
 
     /// Looks a parcel up, and asks again for some seconds while the answer has a gap.

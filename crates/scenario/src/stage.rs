@@ -120,6 +120,8 @@ impl Stage {
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
             "changes" => seen = Some(self.changes(&mut line)?),
+            "place-hold" => self.place_hold()?,
+            "retention" => self.set_retention()?,
             "index" => self.switch_index(line.word()?)?,
             "where" => seen = Some(self.find_parcel(&mut line)?),
             "count" => seen = Some(self.count(&mut line)?),

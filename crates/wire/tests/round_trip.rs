@@ -177,6 +177,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
                     replaces_only_deleted: true,
                     last_delete: Revision(7),
                     index_switches: 3,
+                    forgotten: Some(rightlink_wire::Forgotten { changes: true, deletes: false }),
                 }),
                 replaced,
                 records,

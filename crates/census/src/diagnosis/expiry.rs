@@ -43,3 +43,15 @@ pub fn held(census: &Census) -> Option<String> {
         )
     })
 }
+
+/// Returns a problem for each hold that has lapsed. Without a retention, that costs its reader nothing.
+pub fn lapsed_holds(census: &Census) -> impl Iterator<Item = String> {
+    let holds = census.roster.holds().filter(|_| census.roster.settings.retention.is_some());
+    holds.filter_map(|(name, hold)| {
+        Some(format!(
+            "Expiry no longer waits for {name}, since {}. If a scan expires before that backup has it, the backup cannot be \
+             continued. Continue it now, or give it up with `rightlink release {name}`.",
+            census.lapse_of(hold)?
+        ))
+    })
+}

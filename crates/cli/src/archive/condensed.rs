@@ -84,6 +84,7 @@ mod tests {
             parts: Vec::new(),
             causes: Causes { erased, ..Causes::default() },
             watch: None,
+            exceptions: None,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

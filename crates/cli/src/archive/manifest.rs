@@ -8,7 +8,7 @@ use rightlink_protocol::ClusterId;
 use rightlink_tree::{Fences, High, Key};
 use serde::{Deserialize, Serialize};
 
-use super::removals::{Reported, Watch};
+use super::removals::{Exceptions, Reported, Watch};
 use crate::output::count;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,12 +41,23 @@ pub struct Start {
     /// Whether a later run finished the copy than began it. That run then owes the backup an increment.
     #[serde(skip)]
     pub is_resumed: bool,
+    #[serde(skip)]
+    pub exceptions: Option<Exceptions>,
 }
 
 impl Start {
     /// Returns that of a backup which begins at this time.
     pub fn new(keys: Fences, cursor: Vec<u8>, began: SystemTime, division: Option<u128>) -> Start {
-        Start { keys, cursor, ended: began, division, watch: None, reported: None, is_resumed: false }
+        Start {
+            keys,
+            cursor,
+            ended: began,
+            division,
+            watch: None,
+            reported: None,
+            is_resumed: false,
+            exceptions: None,
+        }
     }
 }
 

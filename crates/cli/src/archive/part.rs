@@ -40,7 +40,8 @@ impl<'a> From<Record<'a>> for Stored<'a> {
 pub struct Reading {
     /// Whether the feed reports every removal of its records.
     pub is_reported: bool,
-    /// Pages that were read after a delete among their keys, each with the revision that follows the last of those.
+    /// Pages that were read after a delete among their keys, each with the revision that follows the last of those. Also
+    /// those for which the backup had no place in the feed, each with its own.
     pub after_deletes: Vec<(Fences, Revision)>,
 }
 

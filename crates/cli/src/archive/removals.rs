@@ -45,6 +45,16 @@ pub struct Reported {
     pub terms: Option<Terms>,
 }
 
+/// The keys of which a backup may lack changes, if the cluster says what it has forgotten, as it does from format 10 on.
+/// The backup is exact for all others.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Exceptions {
+    /// Scans with earlier dates may have expired before the full copy read them, or before the cluster said what it forgot.
+    pub dated_before: Option<TimeOfDay>,
+    /// Whether leaves have been given up, and with them the writes that no link had.
+    pub has_given_up: bool,
+}
+
 /// What `49cb1986` inferred of removals before format 9. A backup whose last link still has one cannot be continued.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Watch {

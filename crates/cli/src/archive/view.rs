@@ -12,7 +12,7 @@ use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
 use super::provenance::Provenance;
-use super::removals::{Fate, Removals, range_set};
+use super::removals::{Exceptions, Fate, Removals, range_set};
 use super::shares::Slot;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
 use crate::bulk::Record;
@@ -223,12 +223,13 @@ impl Stack {
 #[derive(Clone, Copy)]
 pub struct Claim {
     pub point: Point,
-    expired_before: Option<TimeOfDay>,
+    exceptions: Exceptions,
 }
 
 impl Claim {
     pub fn of(link: &Link) -> Claim {
-        Claim { point: link.point, expired_before: link.expired_before() }
+        let inexact = Exceptions { dated_before: link.expired_before(), has_given_up: false };
+        Claim { point: link.point, exceptions: link.exceptions.unwrap_or(inexact) }
     }
 
     /// Returns what holds of two shares together.
@@ -238,7 +239,12 @@ impl Claim {
             complete_to: ours.complete_to.min(theirs.complete_to),
             ended: ours.ended.max(theirs.ended),
         };
-        Claim { point, expired_before: self.expired_before.max(other.expired_before) }
+        let (ours, theirs) = (self.exceptions, other.exceptions);
+        let exceptions = Exceptions {
+            dated_before: ours.dated_before.max(theirs.dated_before),
+            has_given_up: ours.has_given_up || theirs.has_given_up,
+        };
+        Claim { point, exceptions }
     }
 }
 
@@ -247,7 +253,10 @@ impl fmt::Display for Claim {
         let Point { complete_to, ended } = self.point;
         let [first, second] = [complete_to, ended + Duration::from_secs(1)].map(show_time);
         write!(f, "It has every write from before {first}, and none from after {second}.")?;
-        self.expired_before.map_or(Ok(()), |horizon| {
+        if self.exceptions.has_given_up {
+            write!(f, " Leaves that were given up are as the last increment before that found them.")?;
+        }
+        self.exceptions.dated_before.map_or(Ok(()), |horizon| {
             let horizon = show_time(SystemTime::UNIX_EPOCH + horizon.since_1970() + Duration::from_secs(1));
             write!(f, " The exception is scans dated before {horizon}, which are as the last increment before their expiry found them.")
         })
@@ -295,7 +304,8 @@ impl View {
 
     /// Whether a write of this key may have expired before the backup read it.
     pub fn may_lack(&self, key: &[u8]) -> bool {
-        TimeOfDay::of_key(key).is_some_and(|date| Some(date) < self.stack_at(key).claim.expired_before)
+        TimeOfDay::of_key(key)
+            .is_some_and(|date| Some(date) < self.stack_at(key).claim.exceptions.dated_before)
     }
 
     fn stack_at(&self, key: &[u8]) -> &Stack {

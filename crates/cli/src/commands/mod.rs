@@ -23,6 +23,7 @@ mod locate;
 mod node;
 mod proxy;
 mod put;
+mod release;
 mod remains;
 mod restore;
 mod scan;
@@ -120,6 +121,8 @@ pub enum Command {
     /// It first reads the whole backup, and changes nothing if any of it is damaged or missing, or if the cluster
     /// holds other records. If it is interrupted, the same command writes the rest.
     Restore(restore::Args),
+    /// Stop keeping expired records for a backup that will not be continued
+    Release(release::Args),
     /// Remove a depot's records from before a time
     Expire(expire::Args),
     /// Show the path of the search for a key, and the machines that hold it
@@ -203,6 +206,7 @@ impl Command {
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),
+            Command::Release(args) => block_on(release::run(target, args)),
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),

@@ -85,6 +85,8 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "retention_depots": census.roster.settings.retention.as_ref().map(|retention| retention.depots.to_string()),
         "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
         "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
+        "max_hold_ms": census.roster.max_hold().as_millis() as u64,
+        "holds": census.roster.holds().map(|(name, hold)| json!({"name": name, "age_ms": census.age_of(hold).map(|age| age.as_millis() as u64), "lapsed": census.lapse_of(hold).is_some()})).collect::<Vec<_>>(),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
         "unsalvaged": diagnosis::unsalvaged(census).map(|(machine, groups)| json!({"address": census.address(machine), "groups": groups})).collect::<Vec<_>>(),
@@ -122,7 +124,9 @@ fn summary(census: &Census) -> String {
 
 fn to_text(census: &Census, notes: &[String]) -> String {
     let backup = census.backup_age().map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
-    let summary = summary(census) + &backup.unwrap_or_default();
+    let holds = census.roster.holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
+    let holds: String = holds.map(|(name, _)| format!("\nExpiry waits for {name}.")).collect();
+    let summary = summary(census) + &backup.unwrap_or_default() + &holds;
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
     let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();

@@ -193,10 +193,9 @@ async fn a_scan_that_is_merged_back_and_deleted_between_two_increments_leaves_th
     site.assert_saved().await;
 }
 
-/// Expected to fail (bug 341). The group has dropped its note of the delete.
+/// Bug 341.
 #[tokio::test]
-#[should_panic(expected = "the deleted scan is restored")]
-async fn known_341_an_expired_scan_leaves_the_backup_although_thousands_of_deletes_follow_its_own() {
+async fn an_expired_scan_leaves_the_backup_although_thousands_of_deletes_follow_its_own() {
     let old = scans_aged(2, 5);
     let site = Site::new(records_of(&[&old])).await;
     site.expire_all_but(0).await;
@@ -253,16 +252,16 @@ async fn a_backup_keeps_what_expired_before_and_after_finalize_and_then_obeys_de
 }
 
 #[tokio::test]
-async fn a_point_does_not_claim_the_writes_of_scans_that_may_have_expired() {
-    let old = scans_aged(2, 5);
-    let site = Site::new(records_of(&[&old])).await;
-    assert!(!site.assert_saved().await.contains("exception"));
-    site.cluster.client().await.put(old[0].clone(), "corrected").await.unwrap();
+async fn a_point_does_not_claim_the_scans_that_had_expired_before_its_full_copy() {
+    let mut site = Site::new(records_of(&[&scans_aged(2, 5)])).await;
     site.expire_all_but(0).await;
+    assert!(!site.assert_saved().await.contains("exception"));
+    (site.path, site.saved) = (format!("{}-2", site.path), Records::new());
+    site.cluster.run(&format!("backup {}", site.path)).succeeds();
     for said in [site.assert_saved().await, rightlink(&format!("backup {} --verify", site.path)).succeeds()] {
         let (_, horizon) = said.split_once("The exception is scans dated before ").expect(&said);
         let age = humantime::parse_rfc3339(&horizon[..20]).unwrap().elapsed().unwrap();
-        assert!((299..310).contains(&(age.as_secs() / 60)), "{said}");
+        assert!((59..70).contains(&(age.as_secs() / 60)), "{said}");
     }
 }
 
@@ -301,7 +300,7 @@ async fn the_records_of_a_leaf_that_was_given_up_stay_in_a_backup() {
     let neighbour = records_of(&[&[[&lost[..], b"+"].concat().into()]]);
     put_all(&client, &neighbour).await;
     site.saved.extend(neighbour.clone());
-    site.assert_saved().await;
+    assert!(site.assert_saved().await.contains("Leaves that were given up"));
     site.delete(neighbour.keys().next().unwrap()).await;
     site.assert_saved().await;
 

@@ -8,6 +8,7 @@ mod back_pressure;
 mod backup;
 mod backup_claims;
 mod backup_files;
+mod backup_holds;
 mod backup_links;
 mod backup_losses;
 mod backup_outages;

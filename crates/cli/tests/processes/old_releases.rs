@@ -97,6 +97,7 @@ async fn upgrade_twice(archive: &str) {
     cluster.local.kill(&NODES).unwrap();
     cluster.local_command("up").succeeds();
     release::assert_whole(&cluster, 9);
+    cluster.run(&format!("backup {dir}/backup --incremental")).fails(2, "before format 9");
 
     // The way back is still open.
     cluster.local.kill(&NODES).unwrap();

@@ -151,6 +151,11 @@ pub enum AdminRequest {
         past: Revision,
         time: crate::TimeOfDay,
     },
+    /// Adds or moves a reader's [hold](crate::roster::Hold), or with no place ends it. Any machine will do. Needs format 10.
+    PlaceHold {
+        name: String,
+        place: Option<crate::roster::Place>,
+    },
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -299,6 +304,7 @@ impl AdminRequest {
                     | Join(_)
                     | Scatter(_)
                     | NoteBackup(_)
+                    | AdminRequest::PlaceHold { .. }
                     | Announce { .. }
                     | AdminRequest::RaiseRevisions { .. }
                     | AdminRequest::RaiseRevisionBase { .. }

@@ -111,6 +111,7 @@ impl Act {
             | Scatter(_)
             | RaiseRevisions { .. }
             | RaiseRevisionBase { .. }
+            | PlaceHold { .. }
             | Naming(_)
             | NoteBackup(_) => return None,
         })
@@ -149,6 +150,7 @@ impl Act {
             Act::Erase(_) => "delete-range",
             Act::Set(Setting::Revoke(_)) => "cert-revoke",
             Act::Set(Setting::Reinstate(_)) => "cert-reinstate",
+            Act::Set(Setting::Release(_)) => "release",
             Act::Set(_) => "set",
             Act::Drain(_) => "drain",
             Act::CancelDrain(_) => "drain-cancel",

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::change::Setting;
-use super::{Applicant, Change, Roster};
+use super::{Applicant, Change, Roster, holds};
 use crate::Retention;
 
 /// A hundred years, which can be added to any clock.
@@ -21,6 +21,8 @@ impl Change {
             Change::Join(applicant) => applicant.validate(),
             Change::Set(Setting::RepairAfter(span)) => check_span("repair-after", *span),
             Change::Set(Setting::Retention(retention)) => retention.iter().try_for_each(check_retention),
+            Change::Set(Setting::MaxHold(span)) => check_span("max-hold", *span),
+            Change::Set(Setting::Release(name)) | Change::Hold(name, _) => holds::check_name(name),
             // These are checked against the roster that they find.
             Change::Set(Setting::Revoke(_) | Setting::Reinstate(_) | Setting::ParcelIndex(_))
             | Change::Drain(_)

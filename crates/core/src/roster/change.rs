@@ -12,8 +12,8 @@ use super::identity::{findings, loss};
 use super::planner::Move;
 use super::revision_base::revision_at;
 use super::{
-    Applicant, Finding, IndexBuild, Loss, ReceiptKey, Room, Roster, RosterExt, RunId, Stage, drain, growth,
-    planner, repair,
+    Applicant, Finding, Hold, IndexBuild, Loss, ReceiptKey, Room, Roster, RosterExt, RunId, Stage, drain,
+    growth, planner, repair,
 };
 use crate::admin::AdminReply;
 use crate::base::identity::history::Ending;
@@ -103,6 +103,8 @@ pub enum Change {
         time: TimeOfDay,
         now: Stamp,
     },
+    /// From a reader, by way of the machine that dated it. Needs format 10.
+    Hold(String, Hold),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -163,6 +165,9 @@ impl Roster {
             Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
             Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
             Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,
+            Change::Set(Setting::MaxHold(span)) => self.set_max_hold(span)?,
+            Change::Set(Setting::Release(name)) => self.release(&name),
+            Change::Hold(name, hold) => self.place_hold(name, hold)?,
             Change::Drain(machine) => drain::begin(self, machine)?,
             Change::DrainOnto { machine, staying } => {
                 if !self.is_draining(machine)
@@ -354,4 +359,8 @@ pub enum Setting {
     Reinstate(String),
     /// Needs format 8.
     ParcelIndex(bool),
+    /// For how long a [hold](Hold) may stand still. This and the next need format 10.
+    MaxHold(Duration),
+    /// Ends the hold of this name.
+    Release(String),
 }

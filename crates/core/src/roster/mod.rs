@@ -13,6 +13,7 @@
 //! | `repair` | when a missing machine is given up on |
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
+//! | `holds` | for which readers expiry waits |
 //! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
 //! | `remains` | which replicas of those groups must be kept |
@@ -31,6 +32,7 @@ mod effects;
 mod encoding;
 mod format;
 mod growth;
+mod holds;
 pub mod identity;
 mod parcel_index;
 mod planner;
@@ -54,6 +56,8 @@ pub use self::amendment::RosterDelta;
 pub use self::change::{Change, Description, Draft};
 use self::encoding::EncodedGroupEntry;
 pub use self::encoding::GroupEntryExt;
+use self::holds::Holds;
+pub use self::holds::{Hold, Place};
 pub(crate) use self::identity::ancestry::Ancestry;
 pub use self::identity::electorate::ElectorateChange;
 pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall};
@@ -126,6 +130,8 @@ extension! {
         /// How often the retention has changed since the cluster reached format 9.
         62 => pub retention_changes: u64,
         90 => receipt_key: ReceiptKeyEntry,
+        63 => holds: Holds,
+        64 => max_hold: Option<Duration>,
     }
 }
 

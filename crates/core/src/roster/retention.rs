@@ -20,6 +20,8 @@ use crate::{Depots, TimeOfDay};
 
 /// The start of 1990. A smaller number in a key is no date, but a counter or a time in seconds or milliseconds.
 const EARLIEST_DATE: TimeOfDay = TimeOfDay(631_152_000_000_000);
+/// The year 2112. Text, and nearly all random bytes, read as later than this.
+const LATEST_DATE: TimeOfDay = TimeOfDay(1 << 52);
 
 /// Records of these depots are removed once the time in their keys is older than `span`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,8 +116,21 @@ impl Retention {
     }
 
     /// Returns a key below all that can expire in the depot of `key`, and above those that are dated too early for that.
-    pub fn first_to_expire(key: &[u8]) -> Key {
+    fn first_to_expire(key: &[u8]) -> Key {
         [&first_bytes::<4>(key)[..], &EARLIEST_DATE.0.to_be_bytes()].concat()[..].into()
+    }
+
+    /// Whether some retention could remove a record among these keys, in this century.
+    pub fn may_ever_expire(keys: &Fences) -> bool {
+        let depot = first_bytes::<4>(&keys.low);
+        let end = [&depot[..], &LATEST_DATE.0.to_be_bytes()].concat();
+        keys.high.key().is_none_or(|high| first_bytes(high) != depot)
+            || keys.overlaps(&Fences::new(&Retention::first_to_expire(&depot), Some(&end)))
+    }
+
+    /// Returns these keys, with all the older ones of the first's depot.
+    pub fn with_older(keys: &Fences) -> Fences {
+        Fences { low: Retention::first_to_expire(&keys.low).min(keys.low.clone()), high: keys.high.clone() }
     }
 
     /// Returns the first range that ends after `key` and in which every dated key has expired. Each depot has one.

@@ -7,6 +7,8 @@ use super::Machine;
 use super::requests::introduction;
 use super::tickets::Lead;
 use crate::ClientId;
+use crate::Format;
+use crate::admin::Setting;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MAX_RUN_DIGESTS, MachineStatus, MachineStatusExt, Move,
     RevocationsVersion,
@@ -19,7 +21,7 @@ use crate::message::Message;
 use crate::message::query::{Ask, Origin, Query, Question};
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
-use crate::roster::{Change, is_roster_group};
+use crate::roster::{Change, Hold, Place, is_roster_group};
 use crate::routing::Owner;
 
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
@@ -185,7 +187,23 @@ impl Machine {
                 let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
                 if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
             }
+            AdminRequest::Set(setting @ (Setting::MaxHold(_) | Setting::Release(_))) => {
+                roster.require(Format::V10, "a hold").map_err(invalid)?;
+                change(Change::Set(setting))
+            }
             AdminRequest::Set(setting) => change(Change::Set(setting)),
+            AdminRequest::PlaceHold { name, place } => {
+                roster.require(Format::V10, "a hold").map_err(invalid)?;
+                let advanced = self.env.clock.read(self.env.now);
+                match place {
+                    Some(place) => {
+                        // No caller may take the counters where a recovery would not pass them.
+                        let place = Place { aim: place.aim.min(roster.revision_ceiling(advanced)), ..place };
+                        change(Change::Hold(name, Hold { place, advanced }))
+                    }
+                    None => change(Change::Set(Setting::Release(name))),
+                }
+            }
             AdminRequest::NoteBackup(age) => {
                 let now = self.env.time_of_day;
                 let complete_to = now.earlier_by(age);

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
-    Caller, ChangePage, Cost, Explanation, Failure, FailureKind, Op, Outcome, Reason, Receipt, Removals,
-    Seen, Via, Write, WriteId, words,
+    Caller, ChangePage, Cost, Explanation, Failure, FailureKind, Forgotten, Op, Outcome, Reason, Receipt,
+    Removals, Seen, Via, Write, WriteId, words,
 };
 use serde::{Deserialize, Serialize};
 
@@ -185,6 +185,14 @@ pub enum Answer {
         failure: Failure,
         reason: Reason,
         found: Option<Box<Found>>,
+    },
+    /// The same, with what the group has forgotten. It needs format 10.
+    Accounted {
+        page: Box<ChangePage>,
+        removals: Box<Removals>,
+        forgotten: Forgotten,
+        found: Option<Box<Found>>,
+        receipt: Option<Receipt>,
     },
 }
 
@@ -367,8 +375,11 @@ impl Answer {
     pub fn served(outcome: Outcome, found: Option<Box<Found>>, receipt: Option<Receipt>) -> Answer {
         match (outcome, receipt) {
             (Outcome::Changes(mut page), _) if page.removals.is_some() => {
-                let removals = page.removals.take().expect("it has them").into();
-                Answer::Explained { page, removals, found, receipt }
+                let removals = Box::new(page.removals.take().expect("it has them"));
+                match removals.forgotten {
+                    Some(forgotten) => Answer::Accounted { page, removals, forgotten, found, receipt },
+                    None => Answer::Explained { page, removals, found, receipt },
+                }
             }
             (outcome, Some(receipt)) => Answer::Served { outcome, found, receipt },
             (outcome, None) => Answer::Done { outcome, found },
@@ -403,6 +414,10 @@ impl Answer {
             Answer::Served { outcome, found, receipt } => (Answer::Done { outcome, found }, Some(receipt)),
             Answer::Explained { mut page, removals, found, receipt } => {
                 page.removals = Some(*removals);
+                (Answer::Done { outcome: Outcome::Changes(page), found }, receipt)
+            }
+            Answer::Accounted { mut page, removals, forgotten, found, receipt } => {
+                page.removals = Some(Removals { forgotten: Some(forgotten), ..*removals });
                 (Answer::Done { outcome: Outcome::Changes(page), found }, receipt)
             }
             answer => (answer, None),

@@ -41,6 +41,7 @@ impl Command<'_> {
             | Command::Clear { .. }
             | Command::ClearInPlace(..)
             | Command::Expire(_)
+            | Command::Forget(..)
             | Command::EmptyLeaving(_)
             | Command::ForgetSessions { .. }
             | Command::Split(_)

@@ -32,7 +32,7 @@ use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
 use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
-use crate::state::{GroupState, Revoked};
+use crate::state::{Cause, GroupState, Revoked};
 use crate::transfer::Piece;
 use crate::{Format, Index, Limits, Moment};
 
@@ -110,6 +110,8 @@ pub enum Command<'a> {
     Conditional(LoggedWrite<'a>),
     /// Raises the [date](rightlink_wire::Receipt::date) of a group that has these incarnations.
     RaiseDate(u32, IncarnationDigest),
+    /// Notes that records of these keys, with revisions up to this one, are about to expire. It needs format 10.
+    Forget(Fences, Revision),
 }
 
 #[cfg(test)]
@@ -182,6 +184,10 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Merge(merge) => merge.apply(at, &mut state.nodes),
         Command::SealSegment(seal) => seal.apply(at, &mut state.nodes),
         Command::Expire(expiry) => expire::apply(expiry, at, state),
+        Command::Forget(keys, newest) => {
+            state.ledger.ext.removals.note(Cause::Forgotten, &keys, newest);
+            Applied::Nothing
+        }
         Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),

@@ -381,7 +381,9 @@ impl Proxy {
 
 /// Whether an operator's request means the same to every machine, and does no harm if several receive it.
 fn suits_any_machine(request: &[u8]) -> bool {
-    use AdminRequest::{Announce, RaiseRevisionBase, RaiseRevisions, Revocations, Roster, Scatter};
+    use AdminRequest::{
+        Announce, PlaceHold, RaiseRevisionBase, RaiseRevisions, Revocations, Roster, Scatter,
+    };
     matches!(
         codec::decode(request),
         Ok(Roster
@@ -389,6 +391,7 @@ fn suits_any_machine(request: &[u8]) -> bool {
             | Scatter(_)
             | Announce { .. }
             | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }
+            | PlaceHold { .. }
             | RaiseRevisions { past: rightlink_wire::Revision::NONE, .. })
     )
 }

@@ -145,6 +145,9 @@ impl GroupMetaExt {
             self.indexed.owe_odd_dates();
         }
         self.format = self.format.max(format);
+        if self.format >= Format::V10 {
+            self.removals.keep_account();
+        }
     }
 }
 

@@ -4,20 +4,22 @@
 //! its keys and its revision here, under its cause. Handoffs carry the notes, and [the feed](crate::ops::records::removals) gives
 //! a reader those that it has yet to see.
 //!
-//! The cluster does not know its readers, so notes go only to make room. Those of deletes are dropped, and the others are joined to
-//! their neighbours. Either can make a backup keep a record, but never lose one.
+//! Notes go only to make room, and from format 10 on a group says what that has cost, and what has expired unread:
+//!
+//! - The oldest notes of deletes are dropped. A reader still learns of such a delete from its leaf, unless the key expires
+//!   first. So the range becomes [`Cause::Unlisted`], and an expiry there makes it [`Cause::Forgotten`].
+//! - The other notes are joined to their neighbours, and so claim more than has happened.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use rightlink_tree::{Fences, High, Key, Revision, first_bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::base::extension::extension;
+use crate::base::planted::planted;
 use crate::{Retention, TimeOfDay};
 
-/// Of each kind of delete, a group keeps at most so many notes that begin in one depot.
-const NOTES_A_DEPOT: usize = 4096;
 /// In memory, a note takes up to about so many times its encoded size.
 const MEMORY_FACTOR: usize = 3;
 
@@ -30,30 +32,57 @@ pub enum Cause {
     Expiry,
     /// An operator has given up a leaf that could not be read.
     GiveUp,
+    /// The notes of deletes among these keys were dropped, before any of the keys had expired. This and the next need format 10.
+    Unlisted,
+    /// A write or a delete with at most this revision can no longer be told.
+    Forgotten,
 }
 
 impl Cause {
-    /// Returns how many bytes of notes a group keeps.
+    /// Returns how many bytes of notes a group keeps. Deletes of keys that it has lost by itself have as much again.
     fn room(self) -> usize {
         match self {
-            Cause::RangeDelete | Cause::Expiry => 4 << 20,
-            Cause::Delete | Cause::GiveUp => 256 << 10,
+            Cause::RangeDelete | Cause::Delete | Cause::Expiry | Cause::Unlisted => 4 << 20,
+            Cause::GiveUp | Cause::Forgotten => 256 << 10,
         }
     }
 }
 
 /// See the [module](self). It is empty before format 9.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct RemovalNotes {
     by_cause: BTreeMap<Cause, Notes>,
     expired_before: TimeOfDay,
+    #[serde(skip)]
+    ext: RemovalNotesExt,
+}
+
+extension! {
+    pub struct RemovalNotesExt for RemovalNotes {
+        /// Whether the group is in format 10, and so notes what it forgets.
+        1 => keeps_account: bool,
+        /// The greatest revision of a delete whose note has been dropped.
+        2 => last_dropped: Revision,
+    }
 }
 
 /// The notes that go along with some keys to their next home.
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct PassedNotes {
     notes: Vec<(Cause, Fences, Revision)>,
     expired_before: TimeOfDay,
+    #[serde(skip)]
+    ext: PassedNotesExt,
+}
+
+extension! {
+    pub struct PassedNotesExt for PassedNotes {
+        /// The keys for which the notes say all that has been forgotten.
+        1 => accounted: Option<Fences>,
+        2 => last_dropped: Revision,
+    }
 }
 
 /// The last revision at which one cause may have removed each key.
@@ -70,15 +99,31 @@ struct Notes {
 }
 
 impl RemovalNotes {
+    /// Must be called when the group reaches format 10.
+    pub fn keep_account(&mut self) {
+        self.ext.keeps_account = true;
+    }
+
     pub fn note(&mut self, cause: Cause, keys: &Fences, revision: Revision) {
         if cause == Cause::Expiry {
             self.expired_before = self.expired_before.max(Retention::date_above(keys));
+            // Otherwise a later join would give the expired keys the revision of other deletes.
+            for (range, revision) in Vec::from_iter(self.within(Cause::Unlisted, keys)) {
+                self.clear(Cause::Unlisted, &range);
+                self.raise(Cause::Forgotten, &range, revision);
+            }
         }
         self.raise(cause, keys, revision);
     }
 
     pub fn take_over(&mut self, passed: &PassedNotes) {
         self.expired_before = self.expired_before.max(passed.expired_before);
+        self.ext.last_dropped = self.ext.last_dropped.max(passed.ext.last_dropped);
+        // Joined notes may reach over keys that were elsewhere, with revisions that say nothing of those.
+        if let Some(keys) = &passed.ext.accounted {
+            self.clear(Cause::Unlisted, keys);
+            self.clear(Cause::Forgotten, keys);
+        }
         passed.notes.iter().for_each(|(cause, keys, revision)| self.raise(*cause, keys, *revision));
     }
 
@@ -86,8 +131,66 @@ impl RemovalNotes {
         let notes = self.by_cause.entry(cause).or_default();
         notes.raise(keys, revision);
         if notes.added_bytes > (notes.kept_bytes / 8).max(32 << 10) {
-            notes.trim(cause, cause.room());
+            self.trim(cause, |_| cause.room());
         }
+    }
+
+    fn clear(&mut self, cause: Cause, keys: &Fences) {
+        self.by_cause.entry(cause).and_modify(|notes| notes.clear(keys));
+    }
+
+    /// Makes the notes of this cause fit into the `room` that is given for notes of their size.
+    fn trim(&mut self, cause: Cause, room: impl Fn(usize) -> usize) {
+        let Some(mut notes) = self.by_cause.remove(&cause) else { return };
+        let mut dropped = Vec::new();
+        match cause {
+            Cause::RangeDelete | Cause::Delete => {
+                dropped = notes.drop_oldest(room, |keys| self.has_lost(keys))
+            }
+            _ => notes.join_nearest(room(notes.bytes())),
+        }
+        (notes.kept_bytes, notes.added_bytes) = (notes.bytes(), 0);
+        self.by_cause.insert(cause, notes);
+        if self.ext.keeps_account {
+            self.account_for(dropped);
+        }
+    }
+
+    /// Whether the group may have removed some of these keys by itself. A backup keeps those until a note names them.
+    fn has_lost(&self, keys: &Fences) -> bool {
+        let causes = [Cause::Expiry, Cause::GiveUp].into_iter();
+        causes
+            .filter_map(|cause| self.by_cause.get(&cause))
+            .any(|notes| notes.overlapping(keys).next().is_some())
+    }
+
+    /// Notes what it costs that these notes of deletes have been dropped. Those of a depot become one.
+    fn account_for(&mut self, dropped: Vec<(Fences, Revision)>) {
+        let mut unlisted = BTreeMap::new();
+        for (keys, revision) in dropped {
+            self.ext.last_dropped = self.ext.last_dropped.max(revision);
+            if self.has_lost(&keys) {
+                self.raise(Cause::Forgotten, &keys, revision);
+            } else if Retention::may_ever_expire(&keys) {
+                let (all, last) =
+                    unlisted.entry(first_bytes::<4>(&keys.low)).or_insert((keys.clone(), revision));
+                (all.low, all.high) = (keys.low.min(all.low.clone()), keys.high.max(all.high.clone()));
+                *last = revision.max(*last);
+            }
+        }
+        unlisted.into_values().for_each(|(keys, revision)| self.raise(Cause::Unlisted, &keys, revision));
+    }
+
+    /// Whether a write or a delete among `keys` that has at least this revision can no longer be told.
+    pub fn has_forgotten(&self, keys: &Fences, least: Revision) -> bool {
+        let has_expired = |keys: &Fences| self.within(Cause::Expiry, keys).next().is_some();
+        self.since(Cause::Forgotten, keys, least).next().is_some()
+            || self.since(Cause::Unlisted, keys, least).any(|(keys, _)| has_expired(&keys))
+    }
+
+    /// Whether the notes may lack a delete that has at least this revision, and was made in format 10.
+    pub fn has_dropped_deletes(&self, least: Revision) -> bool {
+        self.ext.last_dropped >= least.max(Revision::OF_FORMAT_7)
     }
 
     /// Returns a time that is later than the date of any key that has expired. A note that was joined also covers later ones.
@@ -116,10 +219,10 @@ impl RemovalNotes {
 
     /// Takes a quarter from the cause that has the most. A group's replicas may then differ, but each keeps the module's promise.
     pub fn shrink(&mut self) {
-        if let Some((&cause, notes)) =
-            self.by_cause.iter_mut().max_by_key(|(_, notes)| notes.kept_bytes + notes.added_bytes)
+        if let Some((&cause, _)) =
+            self.by_cause.iter().max_by_key(|(_, notes)| notes.kept_bytes + notes.added_bytes)
         {
-            notes.trim(cause, notes.bytes() / 4 * 3);
+            self.trim(cause, |bytes| bytes / 4 * 3);
         }
     }
 
@@ -135,7 +238,7 @@ impl RemovalNotes {
         let totals = |(&cause, &Notes { kept_bytes, added_bytes, .. })| {
             (cause, Notes { kept_bytes, added_bytes, ..Notes::default() })
         };
-        RemovalNotes { by_cause: self.by_cause.iter().map(totals).collect(), ..*self }
+        RemovalNotes { by_cause: self.by_cause.iter().map(totals).collect(), ext: self.ext.clone(), ..*self }
     }
 
     /// Adds a note that has a row.
@@ -158,13 +261,18 @@ impl RemovalNotes {
     pub fn passed_on(&self, keys: &Fences) -> PassedNotes {
         let mut passed = Vec::new();
         for (&cause, notes) in &self.by_cause {
+            if cause == Cause::Forgotten && planted!(ForgottenStaysBehind) {
+                continue;
+            }
             for (range, revision) in notes.overlapping(keys).map(owned) {
                 // An expiry goes whole, so that it replaces the receiver's last one of that depot.
                 let range = if cause == Cause::Expiry { Some(range) } else { range.intersect(keys) };
                 passed.extend(range.map(|range| (cause, range, revision)));
             }
         }
-        PassedNotes { notes: passed, expired_before: self.expired_before }
+        let RemovalNotesExt { keeps_account, last_dropped } = self.ext;
+        let ext = PassedNotesExt { accounted: keeps_account.then(|| keys.clone()), last_dropped };
+        PassedNotes { notes: passed, expired_before: self.expired_before, ext }
     }
 }
 
@@ -211,12 +319,11 @@ impl Notes {
         self.by_low.remove(low).expect("a note begins there")
     }
 
-    fn trim(&mut self, cause: Cause, room: usize) {
-        match cause {
-            Cause::RangeDelete | Cause::Delete => self.drop_oldest(room),
-            Cause::Expiry | Cause::GiveUp => self.join_nearest(room),
+    fn clear(&mut self, keys: &Fences) {
+        for (old, was) in Vec::from_iter(self.overlapping(keys).map(owned)) {
+            self.remove(&old.low);
+            old.without(keys).for_each(|part| self.insert(part, was));
         }
-        (self.kept_bytes, self.added_bytes) = (self.bytes(), 0);
     }
 
     fn bytes(&self) -> usize {
@@ -244,33 +351,32 @@ impl Notes {
         }
     }
 
-    /// Gives half of the `room` to the newest notes, and shares the rest evenly between the depots. So neither old notes nor
-    /// a flood in other depots displace the latest of a depot.
-    fn drop_oldest(&mut self, mut room: usize) {
-        let mut notes =
-            Vec::from_iter(self.by_low.iter().enumerate().map(|(place, (low, (high, revision)))| {
-                (Reverse(*revision), place, first_bytes::<4>(low), bytes_of(low, high))
+    /// Drops the oldest notes until the rest fit, and returns them. Those that `is_lost` picks have a room of their own, so that
+    /// deletes of live records displace none.
+    fn drop_oldest(
+        &mut self,
+        room: impl Fn(usize) -> usize,
+        is_lost: impl Fn(&Fences) -> bool,
+    ) -> Vec<(Fences, Revision)> {
+        let mut dropped = Vec::new();
+        if self.bytes() <= room(self.bytes()) {
+            return dropped;
+        }
+        let size = |(keys, _): &(Fences, Revision)| bytes_of(&keys.low, &keys.high);
+        let (lost, live): (Vec<_>, Vec<_>) =
+            self.by_low.iter().map(owned).partition(|(keys, _)| is_lost(keys));
+        for mut notes in [lost, live] {
+            notes.sort_by_key(|&(_, revision)| revision);
+            let mut left: usize = notes.iter().map(size).sum();
+            let room = room(left);
+            dropped.extend(notes.into_iter().take_while(|note| {
+                let is_over = left > room;
+                left -= size(note);
+                is_over
             }));
-        notes.sort_unstable();
-        let (mut by_depot, mut newer_bytes, mut claims) = (BTreeMap::new(), 0, Vec::new());
-        for (_, place, depot, bytes) in notes {
-            let (count, share) = by_depot.entry(depot).or_insert((0, 0));
-            (*count, newer_bytes) = (*count + 1, newer_bytes + bytes);
-            if *count <= NOTES_A_DEPOT {
-                *share += if newer_bytes > room / 2 { bytes } else { 0 };
-                claims.push((*share, place, bytes));
-            }
         }
-        claims.sort_by_key(|&(share, ..)| share);
-        let mut stays = vec![false; self.by_low.len()];
-        for (_, place, bytes) in claims {
-            let Some(rest) = room.checked_sub(bytes) else { break };
-            (stays[place], room) = (true, rest);
-        }
-        let dropped = self.by_low.keys().zip(stays).filter(|(_, stays)| !stays);
-        for low in Vec::from_iter(dropped.map(|(low, _)| low.clone())) {
-            self.remove(&low);
-        }
+        dropped.iter().for_each(|(keys, _)| _ = self.remove(&keys.low));
+        dropped
     }
 }
 
@@ -292,11 +398,6 @@ mod tests {
         Fences::new(&key, Some(&Key::after(&key)))
     }
 
-    fn count_in(depot: u32, notes: &RemovalNotes) -> usize {
-        let keys = Fences::new(&depot.to_be_bytes(), Some(&(depot + 1).to_be_bytes()));
-        notes.within(Cause::RangeDelete, &keys).count()
-    }
-
     #[test]
     fn each_key_has_the_greatest_revision_that_was_noted_for_it_in_whatever_order() {
         let mut rng = fastrand::Rng::with_seed(1);
@@ -315,26 +416,79 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_flood_in_any_number_of_depots_displaces_no_range_delete_of_another() {
-        for depots in [1, 2, 3, 50, 5_000] {
-            let mut notes = RemovalNotes::default();
-            (1..=20).for_each(|n| notes.note(Cause::RangeDelete, &range(9_000, n, 1), Revision(n)));
-            for n in 100..10_000 {
-                notes.note(Cause::RangeDelete, &range(n as u32 % depots, n, 1_000), Revision(n));
-            }
-            assert_eq!(count_in(9_000, &notes), 20, "{depots} depots");
-            assert!(crate::codec::encoded_len(&notes) < 5 << 20);
-        }
+    const DATE: u64 = 1_800_000_000_000_000;
+
+    /// Returns notes in format 10, by which the keys of depot 7 have expired up to this time after `DATE`.
+    fn expired_until(time: u64) -> RemovalNotes {
+        let mut notes = RemovalNotes::default();
+        notes.keep_account();
+        notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE + time, 1)), Revision(2));
+        notes
     }
 
     #[test]
-    fn old_range_deletes_go_before_the_latest_of_a_busy_depot() {
-        let mut notes = RemovalNotes::default();
-        (1..20_000).for_each(|n| notes.note(Cause::RangeDelete, &range(n as u32 % 400, n, 200), Revision(n)));
-        (20_000..24_000).for_each(|n| notes.note(Cause::RangeDelete, &range(500, n, 200), Revision(n)));
-        assert_eq!(count_in(500, &notes), 4_000);
-        assert!(count_in(7, &notes) < 50);
+    fn deletes_of_live_records_displace_none_of_an_expired_one_and_are_forgotten_only_if_their_keys_expire() {
+        let mut notes = expired_until(50);
+        notes.note(Cause::Delete, &range(7, DATE, 1), Revision(3));
+        (100..10_000)
+            .for_each(|n| notes.note(Cause::Delete, &range(7 + n as u32 % 3, DATE + n, 1_000), Revision(n)));
+        assert!(crate::codec::encoded_len(&notes) < 5 << 20);
+        assert_eq!(notes.within(Cause::Delete, &range(7, DATE, 1)).count(), 1);
+        assert!(notes.has_dropped_deletes(Revision(100)) && !notes.has_dropped_deletes(Revision(9_000)));
+        assert!(!notes.has_forgotten(&Fences::all(), Revision(3)));
+
+        let mut receiver = expired_until(50);
+        receiver.take_over(&notes.passed_on(&Fences::all()));
+        for mut notes in [notes, receiver] {
+            notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE + 103, 1)), Revision(10_000));
+            assert!(notes.has_forgotten(&range(7, DATE + 102, 1_000), Revision(102)));
+            assert!(!notes.has_forgotten(&Fences::all(), Revision(9_000)));
+        }
+    }
+
+    /// Bug 341.
+    #[test]
+    fn every_delete_of_a_key_that_has_expired_is_listed_or_said_to_be_forgotten() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut notes, mut deletes, mut horizon) = (expired_until(0), Vec::new(), 0);
+        for revision in (3..20_000).map(Revision) {
+            match rng.u16(..2_000) {
+                0 => notes.shrink(),
+                1 => {
+                    let passed = std::mem::replace(&mut notes, expired_until(0)).passed_on(&Fences::all());
+                    notes.take_over(&crate::codec::decode(&crate::codec::encode(&passed)).unwrap());
+                }
+                2..20 => {
+                    horizon += 400;
+                    notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE + horizon, 1)), revision);
+                }
+                _ => {
+                    let (cause, time) =
+                        ([Cause::Delete, Cause::RangeDelete][rng.usize(..2)], rng.u64(..100_000));
+                    notes.note(cause, &range(7, DATE + time, 1_000), revision);
+                    deletes.push((cause, time, revision));
+                }
+            }
+        }
+        let mut fates = [0; 2];
+        for (cause, time, revision) in deletes.into_iter().filter(|&(_, time, _)| time < horizon) {
+            let keys = range(7, DATE + time, 1_000);
+            let is_listed = notes.since(cause, &keys, revision).next().is_some();
+            assert!(is_listed || notes.has_forgotten(&keys, revision), "{time} at {revision}");
+            fates[usize::from(is_listed)] += 1;
+        }
+        assert!(fates.iter().all(|&count| count > 1_000), "{fates:?}");
+    }
+
+    #[test]
+    fn keys_that_arrive_are_not_charged_with_what_their_new_home_has_forgotten_around_them() {
+        let (giver, mut receiver) = (expired_until(0), expired_until(0));
+        receiver.note(Cause::Forgotten, &Fences::all(), Revision(900));
+        receiver.take_over(&giver.passed_on(&range(8, DATE, 1)));
+        assert_eq!(
+            [8, 9].map(|depot| receiver.has_forgotten(&range(depot, DATE, 1), Revision(5))),
+            [false, true]
+        );
     }
 
     #[test]

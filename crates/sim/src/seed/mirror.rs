@@ -1,16 +1,18 @@
 //! A reader of the change feed, who keeps a copy of every record. The history judges the copy as it grows, and
 //! it must end up as what a scan finds.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_history::{FeedCopy, Timing};
 use rightlink_protocol::Time;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_tree::{Fences, Key};
 use rightlink_wire::{ChangePage, FailureKind, Grouping, Op, Outcome, Scan, Summary, Wanted};
 
+use super::keeper::Keeper;
 use crate::world::{ClientKind, ClientNo, Ticket, World};
 use crate::{Broken, Violation};
 
@@ -28,8 +30,7 @@ pub struct Mirror {
     requests: usize,
     pages: usize,
     copy: FeedCopy,
-    /// The keys of the copy that were reported as expired. There is no telling once a page has had no removals.
-    expired: Option<BTreeSet<Key>>,
+    keeper: Keeper,
     tally: Tally,
 }
 
@@ -48,7 +49,7 @@ impl Default for Mirror {
     fn default() -> Mirror {
         let (client, calls, requests, pages, copy, tally) = Default::default();
         let poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
-        Mirror { poller, client, calls, requests, pages, copy, expired: Some(BTreeSet::new()), tally }
+        Mirror { poller, client, calls, requests, pages, copy, keeper: Keeper::default(), tally }
     }
 }
 
@@ -121,6 +122,15 @@ impl Mirror {
         Ok(std::mem::take(&mut self.tally))
     }
 
+    pub fn keeper(&self) -> &Keeper {
+        &self.keeper
+    }
+
+    /// Returns the request that has expiry wait for what this reader has yet to see.
+    pub fn hold(&self, name: &str) -> AdminRequest {
+        AdminRequest::PlaceHold { name: name.into(), place: Some(self.poller.cursor().place()) }
+    }
+
     fn restart(&mut self) {
         let cursor = Cursor::decode(&self.poller.cursor().encode()).expect("a cursor can be read back");
         self.poller = Poller::new(cursor, Until::CaughtUp);
@@ -142,8 +152,8 @@ impl Mirror {
         }
         let (copy, history) = (self.copy.records(), world.history());
         let is_wrong = |&key: &&Key| {
-            let was_reported = self.expired.as_ref().is_none_or(|expired| expired.contains(key));
-            let has_expired = !after.contains_key(key) && history.may_expire(key) && was_reported;
+            let has_expired =
+                !after.contains_key(key) && history.may_expire(key) && self.keeper.has_expired(key);
             before.get(key) == after.get(key) && copy.get(key) != after.get(key) && !has_expired
         };
         match copy.keys().chain(after.keys()).find(is_wrong) {
@@ -159,18 +169,7 @@ impl Mirror {
         sent_at: Time,
         world: &mut World,
     ) -> Result<(), Violation> {
-        self.expired = self.expired.take().zip(page.removals.as_ref()).map(|(mut expired, removals)| {
-            let before = rightlink_protocol::TimeOfDay(removals.expired_before);
-            let held = self
-                .copy
-                .records()
-                .keys()
-                .filter(|key| rightlink_protocol::Retention::is_dated_before(key, before));
-            expired
-                .extend(held.filter(|key| removals.expired.iter().any(|range| range.contains(key))).cloned());
-            page.entries().for_each(|(key, ..)| _ = expired.remove(&Key::from(key)));
-            expired
-        });
+        self.keeper.apply(page);
         self.copy.apply(page).map_err(|problem| Broken::History.by(problem))?;
         self.tally.records += page.records.len();
         self.pages += 1;

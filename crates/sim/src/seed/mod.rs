@@ -8,6 +8,7 @@ mod electorate;
 mod fills;
 pub(crate) mod flood;
 mod incident;
+mod keeper;
 mod loss;
 mod mirror;
 mod mix_up;

@@ -17,6 +17,7 @@ mod full_logs;
 mod full_successor;
 mod gathering;
 mod goodput;
+mod holds;
 mod host_failure;
 mod hung_witness;
 mod late_writes;

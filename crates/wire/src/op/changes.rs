@@ -90,7 +90,7 @@ pub struct ChangePage {
 /// Why records of a page's keys have gone since the reader last saw those. It is for a reader that keeps what has expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Removals {
-    /// Users have deleted these keys, whether they had records or not. After thousands of later deletes, one may be left out.
+    /// Users have deleted these keys, whether they had records or not. See [`Forgotten::deletes`].
     pub deleted: Vec<Fences>,
     /// Records that are dated before `expired_before` may have expired here, and no others have.
     pub expired: Vec<Fences>,
@@ -104,6 +104,19 @@ pub struct Removals {
     pub last_delete: Revision,
     /// How often the parcel index has been turned on or off.
     pub index_switches: u32,
+    /// A group gives this from format 10 on. Between machines it travels beside the rest.
+    #[serde(skip)]
+    pub forgotten: Option<Forgotten>,
+}
+
+/// What a group can no longer tell a reader of a page's keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// A write that the reader has yet to see may have expired, or a delete may pass for an expiry. A reader that keeps what has
+    /// expired is then no longer exact.
+    pub changes: bool,
+    /// Some deletes may be missing from [`Removals::deleted`]. The page still replaces their ranges.
+    pub deletes: bool,
 }
 
 impl Removals {

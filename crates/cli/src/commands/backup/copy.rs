@@ -4,6 +4,7 @@ use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Scan, Until, Update};
+use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, Point, RangeSet, Revision, RowsBuilder};
 use rightlink_wire::ChangePage;
 
@@ -24,6 +25,8 @@ pub struct Copier<'a> {
     pub progress: Progress,
     /// It is set only if refused keys may be left out.
     pub served: Option<&'a Served>,
+    /// The place in the change feed from which the backup goes on.
+    pub cursor: &'a Cursor,
 }
 
 /// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
@@ -84,8 +87,11 @@ impl Copier<'_> {
             };
             let last_delete = page.removals.as_ref().map(|it| it.last_delete.min(page.next_revision));
             reading.is_reported &= last_delete.is_some();
-            if let Some(revision) = last_delete.filter(|&revision| revision > Revision::NONE) {
-                let keys = Fences::new(&scan.from, page.end.as_deref().or(scan.to.as_deref()));
+            let keys = page.covered(&Fences::new(&scan.from, scan.to.as_deref()));
+            if !self.cursor.knows_place(&keys) {
+                // They were down as the backup began. Its first increment would ask for changes that have long expired.
+                reading.after_deletes.push((keys, page.next_revision));
+            } else if let Some(revision) = last_delete.filter(|&revision| revision > Revision::NONE) {
                 reading.after_deletes.push((keys, revision.next()));
             }
             let mut rows = RowsBuilder::default();

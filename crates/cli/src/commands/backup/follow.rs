@@ -20,6 +20,10 @@ use crate::target::Target;
 pub const INTERVAL: Duration = Duration::from_secs(5);
 /// Each report makes an edition of the roster, which goes to every machine.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// So does each move of its hold. It takes two to pass a write, since the first brings the groups' counters level.
+const HOLD_INTERVAL: Duration = Duration::from_secs(15);
+/// The next pass waits for that, which takes the roster's group.
+const HOLD_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Which keys are being backed up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,10 +55,15 @@ pub fn follow(mut linker: Linker, root: &Archive, mut reporter: Reporter, target
         scope.spawn(move || due.iter().for_each(|fleet| reporter.report(&fleet)));
         block_on(async move {
             let (client, mut saving, mut report_at) = (target.client().await?, Saving::All, Instant::now());
+            let mut hold_at = Instant::now();
             let mut ticks = tokio::time::interval(INTERVAL);
             ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
             loop {
                 ticks.tick().await;
+                if Instant::now() >= hold_at {
+                    hold_at = Instant::now() + HOLD_INTERVAL;
+                    linker.advance_hold(&client.with_timeout(HOLD_PATIENCE)).await;
+                }
                 root.look_again();
                 let pass = match linker.pass(&client, None).await {
                     Ok(Pass::Outdated) => linker.pass(&client, None).await,

@@ -9,13 +9,15 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use rightlink_census::Census;
+use rightlink_protocol::Format;
 use rightlink_tree::{Fences, Key};
 
 use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
+use super::hold::Hold;
 use super::links::{decode, explain};
 use super::{contents, terms};
-use crate::archive::removals::Reported;
+use crate::archive::removals::{Exceptions, Reported};
 use crate::archive::shares::Slot;
 use crate::archive::tip::Tip;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
@@ -111,12 +113,37 @@ impl FullCopy<'_> {
         }
         let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
         let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
-        let start =
-            Some(Start::new(keys.clone(), self.present_cursor(origin)?, origin.began, self.slot.division()));
-        match archive.write_manifest(&Manifest { origin, parts: None, start })? {
-            begun if begun.origin == origin => Ok(Found::New(begun)),
-            _ => self.begin_or_resume(),
+        let begun = self.present_cursor(origin).and_then(|cursor| {
+            let start = Start::new(keys.clone(), cursor, origin.began, self.slot.division());
+            let exceptions = (roster.format() >= Format::V10).then(Exceptions::default);
+            archive.write_manifest(&Manifest {
+                origin,
+                parts: None,
+                start: Some(Start { exceptions, ..start }),
+            })
+        });
+        match begun {
+            Ok(begun) if begun.origin == origin => Ok(Found::New(begun)),
+            other => self.release(origin).and(other).and_then(|_| self.begin_or_resume()),
         }
+    }
+
+    /// Whether expiry is to wait for the backup. One that is not continued needs that only in case it is resumed.
+    pub fn holds(&self) -> bool {
+        let roster = &self.census.roster;
+        roster.format() >= Format::V10 && (self.continues || roster.settings.retention.is_some())
+    }
+
+    /// Ends the backup's hold, if this run or an earlier one has taken one.
+    pub fn release(&self, origin: Origin) -> Result {
+        let hold = Hold::of(origin, &self.slot.keys);
+        if self.holds() || hold.is_in(&self.census.roster) {
+            block_on(async {
+                hold.release(&self.target.client().await?).await;
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     /// Says whether a run that resumed this copy stopped after finishing it, and before its increment was whole.
@@ -130,7 +157,11 @@ impl FullCopy<'_> {
     fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {
         let (from, to) = (&self.slot.keys.low, self.slot.keys.high.key().map(|high| &high[..]));
         block_on(async {
-            self.target.client().await?.present_cursor(from, to).await.map_err(|error| explain(origin, error))
+            let client = self.target.client().await?;
+            if self.holds() {
+                Hold::of(origin, &self.slot.keys).prepare(None, &client, &self.census.roster).await;
+            }
+            client.present_cursor(from, to).await.map_err(|error| explain(origin, error))
         })
     }
 
@@ -144,7 +175,15 @@ impl FullCopy<'_> {
         let (mut parts, mut readings): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
         let ranges = divide::divide(gaps_within(&parts, keys), cuts);
         let progress = Progress::begin("Copying", ranges.len() as u64);
-        let copier = Copier { archive, origin, crew, progress, served };
+        let cursor = &decode(&manifest.start.as_ref().expect("it can be finished").cursor)?;
+        if self.holds() {
+            let (mut hold, roster) = (Hold::of(origin, keys), &self.census.roster);
+            block_on(async {
+                hold.advance(cursor, &self.target.client().await?, roster).await;
+                Ok(())
+            })?;
+        }
+        let copier = Copier { archive, origin, crew, progress, served, cursor };
         for (part, reading) in
             crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat()
         {
@@ -184,6 +223,7 @@ fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Tar
     start.cursor = cursor.encode();
     if readings.iter().all(|reading| reading.is_reported) {
         let expired_before = origin.retention.map(|span| wall_clock::now().earlier_by(span));
+        start.exceptions.iter_mut().for_each(|exceptions| exceptions.dated_before = expired_before);
         // They are asked for last, since the copy may have been resumed after a rollback.
         let terms = Some(block_on(async { Ok(terms::ask(&start.cursor, None, &target.fleet()?).await) })?);
         (start.watch, start.reported) = (None, Some(Reported { expired: Vec::new(), expired_before, terms }));

@@ -7,17 +7,20 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
+use rightlink_protocol::Format;
 use rightlink_protocol::client::feed::Cursor;
+use rightlink_protocol::roster::Roster;
 use rightlink_tree::Fences;
 use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
 use super::headway::Headway;
+use super::hold::Hold;
 use super::{reported, terms};
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
-use crate::archive::removals::Reported;
+use crate::archive::removals::{Exceptions, Reported};
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::archive::{Origin, Stored};
@@ -34,6 +37,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const GRACE: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
+const FORGOTTEN: &str = "the cluster has forgotten changes that it lacks. Either scans have expired while it had no hold in force, or \
+    too many expired ones were deleted. Its points are exact";
 const UNREPORTED: &str = "the cluster does not say why records have gone. Upgrade its machines and proxies.";
 
 /// The keys and values that have been stored.
@@ -69,8 +74,13 @@ pub struct Linker<'a> {
     held_back: Vec<Fences>,
     /// Only a command that may give up keeps this.
     headway: Option<Headway>,
-    /// The edition of the roster from which `fleet` has its machines.
-    edition: u64,
+    /// The latest that it has seen.
+    roster: Roster,
+    hold: Hold,
+    /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
+    has_asked_for_hold: bool,
+    /// Whether that was so as this pass began, and every page has said what has been forgotten.
+    becomes_exact: bool,
     added: Added,
     pub fleet: Fleet,
     target: &'a Target,
@@ -93,12 +103,16 @@ impl<'a> Linker<'a> {
         } else if !tip.chain.gaps().is_empty() {
             "it is partial"
         } else {
+            let hold = Hold::of(tip.link.origin, &tip.chain.keys);
             return Ok(Linker {
                 tip,
                 is_outdated: false,
                 held_back: Vec::new(),
                 headway: None,
-                edition: 0,
+                roster: census.roster.clone(),
+                hold,
+                has_asked_for_hold: false,
+                becomes_exact: false,
                 added: Added::default(),
                 fleet: target.fleet()?,
                 target,
@@ -112,18 +126,30 @@ impl<'a> Linker<'a> {
         self.tip.link.origin
     }
 
+    /// Says so if expiry had not been waiting for the backup when this census was taken.
+    pub fn warn_of_lapse(&self, census: &Census) {
+        if self.tip.link.exceptions.is_some() {
+            self.hold.warn_of_lapse(census);
+        }
+    }
+
     pub fn claim(&self) -> Claim {
         Claim::of(&self.tip.link)
     }
 
-    /// Makes passes until one is whole, or until an outage has kept them from getting further for too long.
-    pub fn catch_up(&mut self) -> Result<Added> {
+    /// Makes passes until one is whole, or until an outage has kept them from getting further for too long. It moves the backup's hold
+    /// along if that `holds`.
+    pub fn catch_up(&mut self, holds: bool) -> Result<Added> {
         let progress = Progress::begin("Copying what has changed", None);
         block_on(async {
             let (client, mut give_up_at) = (self.target.client().await?, None);
             // Of two whole passes that other commands end meanwhile, the second began after this command did, and so will do.
             let mut whole_passes = vec![self.tip.link.point.complete_to];
             self.headway = Some(Headway::default());
+            if holds {
+                self.hold.prepare(Some(&decode(&self.tip.link.cursor)?), &client, &self.roster).await;
+                self.has_asked_for_hold = true;
+            }
             while whole_passes.len() <= 2 {
                 match self.pass(&client, Some(&progress)).await {
                     Ok(Pass::Whole) => break,
@@ -145,8 +171,19 @@ impl<'a> Linker<'a> {
                 whole_passes.push(self.tip.link.point.complete_to);
                 whole_passes.dedup();
             }
+            if holds {
+                self.advance_hold(&client).await;
+            }
             Ok(self.added)
         })
+    }
+
+    /// Moves the backup's hold to its last link.
+    pub async fn advance_hold(&mut self, client: &Client) {
+        if let Ok(cursor) = decode(&self.tip.link.cursor) {
+            self.hold.advance(&cursor, client, &self.roster).await;
+            self.has_asked_for_hold = self.roster.format() >= Format::V10;
+        }
     }
 
     pub async fn pass(
@@ -156,6 +193,7 @@ impl<'a> Linker<'a> {
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
         self.find_machines().await.map_err(Stop::ForGood)?;
+        self.becomes_exact = self.has_asked_for_hold;
         let (began, keys, origin) = (SystemTime::now(), self.tip.chain.keys.clone(), self.origin());
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
@@ -180,8 +218,12 @@ impl<'a> Linker<'a> {
                     continue;
                 }
             };
-            if page.removals.is_none() {
-                return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED)));
+            let is_exact = self.tip.link.exceptions.is_some();
+            match page.removals.as_ref().map(|removals| removals.forgotten) {
+                Some(Some(forgotten)) if is_exact && forgotten.changes => return self.give_up(client).await,
+                Some(Some(_)) => {}
+                Some(None) if !is_exact => self.becomes_exact = false,
+                _ => return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED))),
             }
             self.headway.iter_mut().for_each(|headway| headway.note_read(feed.last_covered()));
             progress.iter().for_each(|progress| progress.advance(0, page.records.len() as u64));
@@ -205,6 +247,17 @@ impl<'a> Linker<'a> {
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
     }
 
+    /// Ends a pass that has found changes forgotten.
+    async fn give_up(&mut self, client: &Client) -> std::result::Result<Pass, Stop> {
+        // Another command may have stored them, and moved the hold on.
+        if Tip::open(&self.tip.chain.archive).map_err(Stop::Store)?.link.cursor != self.tip.link.cursor {
+            self.is_outdated = true;
+            return Ok(Pass::Outdated);
+        }
+        self.hold.release(client).await;
+        Err(Stop::ForGood(cannot_continue(self.origin(), FORGOTTEN)))
+    }
+
     /// Opens the chain again if need be, makes sure that it is still the same backup, and locks it.
     fn take_place(&mut self) -> std::result::Result<(), Stop> {
         let archive = self.tip.chain.archive.clone();
@@ -226,11 +279,11 @@ impl<'a> Linker<'a> {
 
     /// Points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
     async fn find_machines(&mut self) -> Result {
-        if let Ok(roster) = self.fleet.roster_since(self.edition).await {
+        if let Ok(roster) = self.fleet.roster_since(self.roster.edition).await {
             let named = self.target.fleet()?;
             let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
             let seeds = named.seeds().iter().cloned().chain(listed).collect();
-            (self.fleet, self.edition) = (named.through(seeds), roster.edition);
+            (self.fleet, self.roster) = (named.through(seeds), roster);
         }
         Ok(())
     }
@@ -247,7 +300,13 @@ impl<'a> Linker<'a> {
         self.is_outdated = true;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         let (causes, reported) = (reported::causes(&pages), self.report(&pages, &cursor).await);
+        let first = (self.becomes_exact && complete_to.is_some())
+            .then_some(Exceptions { dated_before: reported.expired_before, has_given_up: false });
+        let exceptions = self.tip.link.exceptions.or(first);
+        let exceptions = exceptions
+            .map(|it| Exceptions { has_given_up: it.has_given_up || !causes.spared.is_empty(), ..it });
         let link = Link {
+            exceptions,
             origin,
             number: number + 1,
             point,

@@ -4,6 +4,7 @@ mod copy;
 mod follow;
 mod full;
 mod headway;
+mod hold;
 mod links;
 mod report;
 mod reported;
@@ -95,9 +96,12 @@ pub fn run(target: &Target, args: Args) -> Result {
         Some(finished) if continues && finished.parts.is_some() => Found::Finished,
         _ => full.begin_or_resume()?,
     };
-    let is_new = matches!(found, Found::New(_));
+    let (is_new, was_finished) = (matches!(found, Found::New(_)), matches!(found, Found::Finished));
     if let Found::New(manifest) | Found::Resumed(manifest) = found {
         let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
+        if !gaps.is_empty() || is_new && !continues {
+            full.release(origin)?;
+        }
         require_whole(origin, &parts, &gaps)?;
         if is_new && !args.follow {
             reporter.require_files()?;
@@ -105,18 +109,24 @@ pub fn run(target: &Target, args: Args) -> Result {
         }
         output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))?;
     }
-    if args.follow {
-        follow::follow(Linker::new(archive, target, &census, &crew)?, &root, reporter, target)
-    } else if !is_new {
-        let mut linker = Linker::new(archive, target, &census, &crew)?;
-        let added = linker.catch_up()?;
-        reporter.require_files()?;
-        reporter.report(&linker.fleet);
-        let (records, bytes) = (count(added.records, "record"), HumanBytes(added.bytes));
-        output::line(format!("Added {records} ({bytes}) to the {}. {}", linker.origin(), linker.claim()))
-    } else {
-        Ok(())
+    if is_new && !args.follow {
+        return Ok(());
     }
+    let mut linker = Linker::new(archive, target, &census, &crew)?;
+    if was_finished {
+        linker.warn_of_lapse(&census);
+    }
+    if args.follow {
+        return follow::follow(linker, &root, reporter, target);
+    }
+    let added = linker.catch_up(full.holds())?;
+    if !continues {
+        full.release(linker.origin())?;
+    }
+    reporter.require_files()?;
+    reporter.report(&linker.fleet);
+    let (records, bytes) = (count(added.records, "record"), HumanBytes(added.bytes));
+    output::line(format!("Added {records} ({bytes}) to the {}. {}", linker.origin(), linker.claim()))
 }
 
 /// Returns what to say of a backup that is whole and sound.

@@ -37,6 +37,12 @@ enum Change {
     /// A key that is not DEPOT/TIME/PARCEL, or is dated before 1990, never expires. If the clocks jump, expiry stops
     /// until they are set right or this command is given again.
     Retention(retention::Args),
+    /// How long expiry waits for a backup that gets no further. It is 8d at first
+    MaxHold {
+        /// Such as 36h or 8d. With 0s, expiry never waits
+        #[arg(value_parser = humantime::parse_duration)]
+        duration: Duration,
+    },
     /// Keep an index by parcel, for `rightlink where`, or remove it
     ///
     /// Turning it on indexes the records that exist, and shows the progress. While it is on, the keys that begin with eight
@@ -49,6 +55,11 @@ pub async fn run(target: &Target, args: Args) -> Result {
         Change::RepairAfter { duration } => {
             change(target, Setting::RepairAfter(duration)).await?;
             note(format!("repair-after is now {}.", humantime::format_duration(duration)));
+            Ok(())
+        }
+        Change::MaxHold { duration } => {
+            change(target, Setting::MaxHold(duration)).await?;
+            note(format!("max-hold is now {}.", humantime::format_duration(duration)));
             Ok(())
         }
         Change::ParcelIndex { switch } => parcel_index::run(target, switch).await,
@@ -114,6 +125,8 @@ fn is_in_force(setting: &Setting, roster: &Roster) -> bool {
         Setting::RepairAfter(span) => settings.repair_after == *span,
         Setting::Retention(retention) => settings.retention == *retention,
         Setting::ParcelIndex(on) => roster.parcel_index().is_on() == *on,
+        Setting::MaxHold(span) => roster.max_hold() == *span,
+        Setting::Release(name) => roster.hold(name).is_none(),
         Setting::Revoke(name) => settings.revoked.contains(name),
         Setting::Reinstate(name) => !settings.revoked.contains(name),
     }

@@ -9,6 +9,8 @@ use rightlink_wire::{ChangePage, Changes, Epoch, Receipt, Scan, Seen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::roster::Place;
+
 /// Users store cursors, so a later format is added beside this one.
 const MAGIC: &[u8] = b"rlcursor1";
 const NEVER: Revision = Revision(u64::MAX);
@@ -98,6 +100,21 @@ impl Cursor {
     /// Returns a revision above all that the reader has seen.
     pub fn furthest(&self) -> Revision {
         self.pieces.values().map(|piece| piece.since).max().unwrap_or_default()
+    }
+
+    /// Returns the least revision that the reader has yet to see, of the keys whose place is [known](Cursor::knows_place).
+    pub fn hindmost(&self) -> Option<Revision> {
+        self.pieces.values().map(|piece| piece.since).filter(|&since| since > Revision::OF_FORMAT_7).min()
+    }
+
+    /// Returns the place of a [hold](crate::roster::Hold) that keeps all that the reader has yet to see.
+    pub fn place(&self) -> Place {
+        Place { unseen: self.hindmost().unwrap_or_default(), aim: self.furthest() }
+    }
+
+    /// Whether a page has told it how far all these keys have got.
+    pub fn knows_place(&self, keys: &Fences) -> bool {
+        self.divide(keys).iter().all(|(_, piece)| piece.since > Revision::OF_FORMAT_7)
     }
 
     fn divide(&self, keys: &Fences) -> Vec<(Fences, Piece)> {

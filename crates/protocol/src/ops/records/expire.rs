@@ -7,17 +7,23 @@
 //!
 //! Both go through the log, which names keys and no times. So replicas need no clock, and one that was away
 //! learns of an expiry as it does of any other delete.
+//!
+//! A record that a reader with a [hold](super::holds) has yet to see stays, and so does a leaf that could only go unread with it.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Key, Level, Point, Record, Records, Revision};
+use rightlink_tree::{Fences, Key, Level, Point, RangeSet, Record, Revision};
 use rightlink_wire::INDEX_START;
 use serde::{Deserialize, Serialize};
 
+use super::holds::Keeper;
+use super::unapplied::only;
 use super::{clear, write};
+use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::tree::split::Split;
-use crate::ops::{Applied, Command, Proposals};
+use crate::ops::{Applied, Command, Proposals, Target};
 use crate::persist::Unread;
 use crate::state::{Cause, GroupState, Leaf, Node, Nodes};
 use crate::{Format, Index, Moment, Retention, Time, TimeOfDay};
@@ -54,14 +60,12 @@ pub fn apply(expiry: Expiry, at: Index, state: &mut GroupState) -> Applied {
 impl Expiry {
     /// Returns its keys, with all the older ones of their depots. So a group needs only one note for each depot.
     fn reach(&self) -> Vec<Fences> {
-        let with_older =
-            |keys: Fences| Fences { low: Retention::first_to_expire(&keys.low).min(keys.low), ..keys };
         match self {
-            Expiry::Range(keys) => vec![with_older(keys.clone())],
+            Expiry::Range(keys) => vec![Retention::with_older(keys)],
             Expiry::Keys(keys) => {
                 // The parcel index removes its entries by this command too.
                 let records = keys.iter().rev().filter(|key| &key[..] < INDEX_START);
-                let each = records.map(|key| with_older(Fences::new(key, Some(&Key::after(key)))));
+                let each = records.map(|key| Retention::with_older(&only(key)));
                 let mut ranges = Vec::from_iter(each);
                 ranges.dedup_by(|earlier, later| later.encloses(earlier));
                 ranges
@@ -116,7 +120,7 @@ impl Expirer {
         &mut self,
         retention: &Retention,
         horizon: TimeOfDay,
-        nodes: &mut Nodes,
+        state: &mut GroupState,
         proposals: &mut Proposals,
         env: &mut Env,
     ) {
@@ -126,21 +130,27 @@ impl Expirer {
         if self.cursor.is_none() && env.now >= self.next_pass_at {
             (self.cursor, self.next_pass_at) = (Some(Key::first()), env.now + period);
         }
+        let pass = Pass { retention, horizon, keeper: Keeper::of(state, env), written: OnceCell::new() };
         let mut budget = LEAVES_A_TICK;
         while let Some(cursor) = self.cursor.take_if(|_| budget > 0 && self.to_trim.len() < TRIMS_AT_ONCE) {
-            self.cursor = self.step(&cursor, retention, horizon, &mut budget, nodes, proposals);
+            self.cursor = self.step(&cursor, &pass, &mut budget, state, proposals);
         }
         let overdue = horizon.earlier_by(period * PERIODS_OF_GRACE);
+        let (nodes, notes) = (&mut state.nodes, &state.ledger.ext.removals);
         self.to_trim.retain(|low| {
             match nodes.fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache) {
                 Some((leaf, Ok(records))) => {
-                    if expired(records, retention, overdue).next().is_some() {
-                        let keys = || expired(records, retention, horizon).map(Key::from).collect();
-                        // The next pass can then drop whole leaves.
-                        proposals.push(&match leaf.is_segment() {
-                            true => Command::Split(Split::of_segment(leaf, records, env)),
-                            false => Command::Expire(Expiry::Keys(keys())),
-                        });
+                    let expired = |horizon| {
+                        let old =
+                            records.iter().filter(move |record| retention.has_expired(record.key, horizon));
+                        old.filter(|record| pass.keeper.lets_go(&only(record.key), record.revision, notes))
+                    };
+                    if expired(overdue).next().is_some() {
+                        match leaf.is_segment() {
+                            // The next pass can then drop whole leaves.
+                            true => proposals.push(&Command::Split(Split::of_segment(leaf, records, env))),
+                            false => pass.expire_records(expired(horizon), proposals),
+                        }
                     }
                     false
                 }
@@ -155,16 +165,15 @@ impl Expirer {
     fn step(
         &mut self,
         cursor: &Key,
-        retention: &Retention,
-        horizon: TimeOfDay,
+        pass: &Pass,
         budget: &mut usize,
-        nodes: &Nodes,
+        state: &GroupState,
         proposals: &mut Proposals,
     ) -> Option<Key> {
         *budget -= 1;
-        let mut leaves = nodes.overlapping(Level::LEAF, &Fences::new(cursor, None));
+        let mut leaves = state.nodes.overlapping(Level::LEAF, &Fences::new(cursor, None));
         let first = leaves.next()?;
-        let range = retention.expired_range_from(&first.fences().low, horizon)?;
+        let range = pass.retention.expired_range_from(&first.fences().low, pass.horizon)?;
         if !range.overlaps(first.fences()) {
             return Some(range.low);
         }
@@ -174,17 +183,25 @@ impl Expirer {
             self.to_trim.push(run.low);
             return run.high.key().cloned();
         }
-        let mut holds_any = may_hold_records(first);
+        let may_go = |leaf: &Node| {
+            pass.keeper.lets_go(leaf.fences(), leaf.ext.revisions.newest, &state.ledger.ext.removals)
+        };
+        if !may_go(first) {
+            return run.high.key().cloned();
+        }
+        let newest_in = |leaf: &Node| may_hold_records(leaf).then_some(leaf.ext.revisions.newest);
+        let mut newest = newest_in(first);
         while let Some(next) =
-            leaves.next().filter(|leaf| is_expired(leaf) && run.high.is(&leaf.fences().low))
+            leaves.next().filter(|leaf| is_expired(leaf) && may_go(leaf) && run.high.is(&leaf.fences().low))
             && *budget > 0
         {
             *budget -= 1;
-            holds_any |= may_hold_records(next);
+            newest = newest.max(newest_in(next));
             run.high = next.fences().high.clone();
         }
         let resume_at = run.high.key().cloned();
-        if holds_any {
+        if let Some(newest) = newest.filter(|_| !pass.is_being_written(&run, proposals)) {
+            pass.keeper.forget(run.clone(), newest, proposals);
             proposals.push(&Command::Expire(Expiry::Range(run)));
         }
         resume_at
@@ -195,10 +212,46 @@ fn may_hold_records(leaf: &Node) -> bool {
     leaf.leaf().and_then(Leaf::image).is_none_or(|records| !records.is_empty())
 }
 
-fn expired<'a>(
-    records: &'a Records,
-    retention: &Retention,
+/// What one tick of a pass goes by.
+struct Pass<'a> {
+    retention: &'a Retention,
     horizon: TimeOfDay,
-) -> impl Iterator<Item = &'a [u8]> {
-    records.iter().map(|record| record.key).filter(move |key| retention.has_expired(key, horizon))
+    keeper: Keeper,
+    /// The expired keys that commands in the log are yet to write.
+    written: OnceCell<RangeSet>,
+}
+
+impl Pass<'_> {
+    /// Such a write would go with the record that was judged, and no note would have its revision.
+    fn is_being_written(&self, keys: &Fences, proposals: &Proposals) -> bool {
+        let written = self.written.get_or_init(|| {
+            let mut written = RangeSet::default();
+            for command in proposals.pending_commands().filter(|_| !planted!(ExpiryOvertakesWrite)) {
+                let Command::Logged(write) = command else { continue };
+                match write.effect.target() {
+                    Target::Key(key) if self.retention.has_expired(key, self.horizon) => {
+                        written.insert(&only(key))
+                    }
+                    Target::Key(_) => {}
+                    Target::Range(keys) => written.insert(keys),
+                }
+            }
+            written
+        });
+        written.overlapping(keys).next().is_some()
+    }
+
+    /// Proposes the expiry of these records of one leaf, which ascend.
+    fn expire_records<'a>(&self, records: impl Iterator<Item = Record<'a>>, proposals: &mut Proposals) {
+        let records =
+            Vec::from_iter(records.filter(|record| !self.is_being_written(&only(record.key), proposals)));
+        let Some(newest) = records.iter().map(|record| record.revision).max() else { return };
+        let keys = Vec::from_iter(records.iter().map(|record| Key::from(record.key)));
+        self.keeper.forget(
+            Fences::new(&keys[0], Some(&Key::after(&keys[keys.len() - 1]))),
+            newest,
+            proposals,
+        );
+        proposals.push(&Command::Expire(Expiry::Keys(keys)));
+    }
 }

@@ -9,6 +9,7 @@ pub mod expire;
 pub(crate) mod expired_puts;
 pub mod fill;
 pub mod hearsay;
+pub mod holds;
 pub mod logged;
 pub mod read;
 pub mod removals;

@@ -1,7 +1,7 @@
 //! Telling a reader of the feed why records have gone, from the group's [notes](RemovalNotes).
 
 use rightlink_tree::{Fences, High, Revision};
-use rightlink_wire::{ChangePage, Changes, Removals};
+use rightlink_wire::{ChangePage, Changes, Forgotten, Removals};
 
 use crate::Format;
 use crate::state::{Cause, GroupMeta, RemovalNotes};
@@ -41,20 +41,21 @@ pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, led
         replaces_only_deleted: is_from_tail,
         last_delete: last_delete.unwrap_or_default(),
         index_switches: ledger.ext.indexed.build.switches,
+        forgotten: (ledger.format() >= Format::V10).then(|| {
+            // The tail has every change since it began, whatever the notes have dropped.
+            let steps = || steps(&keys, request).filter(|_| !is_from_tail);
+            Forgotten {
+                changes: steps().any(|(step, since)| notes.has_forgotten(&step, since)),
+                deletes: steps().any(|(_, since)| notes.has_dropped_deletes(since)),
+            }
+        }),
     });
 }
 
-/// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be. A reader that has seen
-/// nothing has nothing to remove.
+/// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be.
 fn unseen(cause: Cause, keys: &mut Fences, request: &Changes, notes: &RemovalNotes) -> Vec<Fences> {
-    let (mut ranges, mut bytes, mut next) = (Vec::new(), 0, Some(keys.low.clone()));
-    while let Some(low) = next.filter(|low| keys.contains(low)) {
-        let (since, step_end) = request.since_at(&low);
-        next = step_end.key().cloned();
-        let step = Fences { low, high: step_end.min(keys.high.clone()) };
-        if since == Revision::NONE {
-            continue;
-        }
+    let (mut ranges, mut bytes) = (Vec::new(), 0);
+    for (step, since) in steps(&keys.clone(), request) {
         for (range, _) in notes.since(cause, &step, since) {
             if bytes > request.scan.byte_limit() / SHARE_OF_A_PAGE {
                 keys.high = High::Key(range.low);
@@ -65,4 +66,17 @@ fn unseen(cause: Cause, keys: &mut Fences, request: &Changes, notes: &RemovalNot
         }
     }
     ranges
+}
+
+/// Divides `keys` by the least revision that the reader has yet to see. It leaves out those of which the reader has seen nothing,
+/// and so has nothing to remove.
+fn steps(keys: &Fences, request: &Changes) -> impl Iterator<Item = (Fences, Revision)> {
+    let mut next = Some(keys.low.clone());
+    let all = std::iter::from_fn(move || {
+        let low = next.take().filter(|low| keys.contains(low))?;
+        let (since, end) = request.since_at(&low);
+        next = end.key().cloned();
+        Some((Fences { low, high: end.min(keys.high.clone()) }, since))
+    });
+    all.filter(|&(_, since)| since > Revision::NONE)
 }

@@ -91,6 +91,7 @@ impl Tail {
                 self.since(self.whole_from, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
             }),
             Command::AdvanceRevisions(_)
+            | Command::Forget(..)
             | Command::ForgetSessions { .. }
             | Command::Split(_)
             | Command::Cut(_)

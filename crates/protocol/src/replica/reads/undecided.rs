@@ -96,6 +96,7 @@ impl Undecided {
             Command::ForgetSessions { .. }
             | Command::Revoked(_)
             | Command::AdvanceRevisions(_)
+            | Command::Forget(..)
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)
