@@ -84,6 +84,29 @@ fn only_an_appended_variant_or_a_tagged_field_leaves_a_released_format_intact() 
     );
 }
 
+/// A reader could not tell which of the two a prefix of tagged fields belongs to.
+#[test]
+fn no_struct_with_tagged_fields_begins_with_another() {
+    let source: String = listings().into_values().collect();
+    let types = encodings(&source);
+    let short = |name: &str| name.split(['#', '<']).next().unwrap().rsplit("::").next().unwrap().to_owned();
+    let has_tags = |members: &[&str]| members.iter().any(|member| member.starts_with(EXTENSION));
+    for (name, members) in types.iter().filter(|(_, members)| has_tags(members)) {
+        let mut first = members.first();
+        while let Some(field) = first.filter(|member| !member.starts_with('|')) {
+            let field_type = field.rsplit(": ").next().unwrap();
+            let Some((_, inner)) = types.iter().find(|(other, _)| short(other) == short(field_type)) else {
+                break;
+            };
+            assert!(
+                !has_tags(inner),
+                "{name} has tagged fields, and begins with {field_type}, which has them too"
+            );
+            first = inner.first();
+        }
+    }
+}
+
 /// A proxy checks no format before it polls, so one of any release may be at the other end.
 #[test]
 fn the_exchange_of_revocations_keeps_its_bytes() {

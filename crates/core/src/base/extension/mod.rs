@@ -10,7 +10,7 @@
 //!
 //! The first two bytes are a zero in an overlong form, which postcard never writes. So a reader can tell the two cases
 //! apart, provided that the struct begins with a variable-length integer. Unsigned integers (a `u8` only below 128), strings,
-//! sequences, maps, options, booleans and enums all do.
+//! sequences, maps, options, booleans and enums all do. Another struct with tagged fields does not.
 
 mod lookahead;
 #[cfg(test)]

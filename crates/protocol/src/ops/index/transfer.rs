@@ -7,7 +7,6 @@ use rightlink_tree::{Fact, Fences, Level, Record, Records, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
-use crate::base::extension::extension;
 use crate::base::planted::planted;
 use crate::message::leaves::Run;
 use crate::roster::IndexBuild;
@@ -16,30 +15,24 @@ use crate::{Format, Index};
 
 /// What a handoff says of the index.
 #[derive(Debug, Default, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub struct Handed {
     build: IndexBuild,
     since: Revision,
+    /// `since` also holds of the scans among [`Indexed::keys_like_text`], as it does from format 10 on. The variant of the
+    /// payload's last item says so.
     #[serde(skip)]
-    ext: HandedExt,
-}
-
-extension! {
-    pub struct HandedExt for Handed {
-        /// `since` also holds of the scans among [`Indexed::keys_like_text`], as it does from format 10 on.
-        1 => covers_every_date: bool,
-    }
+    pub covers_every_date: bool,
 }
 
 impl Handed {
     /// Returns what this handoff must say, unless its group has never heard of an index.
     pub fn of(handoff: &Outgoing, ledger: &GroupMeta) -> Option<Handed> {
         let build = handoff.ext.index_build.unwrap_or(ledger.ext.indexed.build);
-        let ext = HandedExt { covers_every_date: ledger.format() >= Format::V10 };
+        let covers_every_date = ledger.format() >= Format::V10;
         (build.switches > 0 || build.ext.is_reserved).then_some(Handed {
             build,
             since: ledger.ext.indexed.leaving_since,
-            ext,
+            covers_every_date,
         })
     }
 }
@@ -110,7 +103,7 @@ pub fn take_over(
     state: &mut GroupState,
     settle_in: impl FnOnce(&mut Nodes),
 ) {
-    let Handed { build, since, ext: HandedExt { covers_every_date } } = handed.unwrap_or_default();
+    let Handed { build, since, covers_every_date } = handed.unwrap_or_default();
     let is_ahead_of_giver = state.ledger.format() >= Format::V10 && !covers_every_date;
     let is_in_range = reaches_in(&Run::of(run));
     if is_in_range && state.ledger.format() < Format::V9 {

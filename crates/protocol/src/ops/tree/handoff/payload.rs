@@ -40,6 +40,8 @@ pub enum PayloadItem {
     Givers(Givers),
     /// Why records of the run have gone. It needs format 9.
     Removals(PassedNotes),
+    /// In place of `EndWithIndex`, if that [covers every date](Handed::covers_every_date). It needs format 10.
+    EndWithWholeIndex(Fact, Handed),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -109,6 +111,9 @@ impl PayloadCursor {
                         push(sender, state, &PayloadItem::Removals(removals));
                     }
                     let end = match Handed::of(handoff, &state.ledger) {
+                        Some(handed) if handed.covers_every_date => {
+                            PayloadItem::EndWithWholeIndex(forwarding.clone(), handed)
+                        }
                         Some(handed) => PayloadItem::EndWithIndex(forwarding.clone(), handed),
                         None => PayloadItem::End(forwarding.clone()),
                     };
@@ -143,6 +148,10 @@ pub fn take_piece(
     for item in payload.decoder.decode(piece) {
         let (item, handed) = match item {
             PayloadItem::EndWithIndex(forwarding, handed) => (PayloadItem::End(forwarding), Some(handed)),
+            PayloadItem::EndWithWholeIndex(forwarding, mut handed) => {
+                handed.covers_every_date = true;
+                (PayloadItem::End(forwarding), Some(handed))
+            }
             item => (item, None),
         };
         match item {
@@ -157,7 +166,9 @@ pub fn take_piece(
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
             PayloadItem::Sessions(sessions) => ledger.sessions.merge(sessions),
-            PayloadItem::End(forwarding) | PayloadItem::EndWithIndex(forwarding, _) => {
+            PayloadItem::End(forwarding)
+            | PayloadItem::EndWithIndex(forwarding, _)
+            | PayloadItem::EndWithWholeIndex(forwarding, _) => {
                 let nodes = std::mem::take(&mut payload.nodes);
                 ledger.incoming.forget(giver);
                 return take_over(giver, number, &forwarding, nodes, handed, at, state);
