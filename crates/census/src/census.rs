@@ -353,11 +353,6 @@ impl Census {
         self.status(machine).is_some_and(|status| status.lacks_roster_proof)
     }
 
-    /// Whether it [lacks proof](Census::lacks_roster_proof) in a cluster of format 7, where `vouch` can stand in for that.
-    pub fn awaits_word_for_roster(&self, machine: MachineId) -> bool {
-        self.lacks_roster_proof(machine) && self.roster.electorate().is_none()
-    }
-
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {
         self.machines.get(&machine)?.status()
     }

@@ -3,11 +3,10 @@
 //! Advice is a value before it is text. `status` and the console print it, and the simulator's operator carries it out,
 //! so the seeds test the very advice that people get.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
@@ -45,16 +44,15 @@ pub enum Advice {
 pub fn advice(census: &Census) -> Vec<Advice> {
     let stopped = stopped_groups(census);
     let withheld = partition::suspects(census);
-    let (mut vouchable, mut all_unsure, mut lost) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let (mut vouchable, mut lost) = (BTreeSet::new(), Vec::new());
     // What a group with two histories needs shows only when one has been chosen.
     for group in stopped.iter().filter(|group| remains::awaiting_choice(group, census).is_empty()) {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
-            Remedy::Vouch { mut disks, disks_needed, unsure } => {
+            Remedy::Vouch { mut disks, disks_needed } => {
                 disks.retain(|machine| !withheld.contains(machine));
                 if disks.len() >= disks_needed {
                     vouchable.extend(disks);
-                    all_unsure.extend(unsure);
                 }
             }
             Remedy::AcceptLoss => lost.push(group),
@@ -62,13 +60,8 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     }
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
-    // In format 7 the word is also one for the machine's roster, and one machine's proof of that reaches all the others.
-    if vouchable.is_empty() {
-        all_unsure.retain(|machine| !withheld.contains(machine));
-        vouchable.extend(best_informed(&all_unsure, census).map(|status| status.machine));
-    }
     // With too few electors up for a restart, no group would serve after the word either.
-    if census.roster.electorate().is_some() && fork::reason(census, false).is_some() {
+    if fork::reason(census, false).is_some() {
         vouchable.retain(|&machine| !census.lacks_roster_proof(machine));
     }
     let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
@@ -104,9 +97,8 @@ pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
 enum Remedy {
     /// Enough of its voters count already, or will without help.
     Wait,
-    /// These disks need an operator's word, or these machines proof that they have missed no recovery, or both.
-    /// A word for fewer than `disks_needed` of the disks makes no majority.
-    Vouch { disks: Vec<MachineId>, disks_needed: usize, unsure: Vec<MachineId> },
+    /// These disks need an operator's word. A word for fewer than `disks_needed` of them makes no majority.
+    Vouch { disks: Vec<MachineId>, disks_needed: usize },
     /// Too few of its voters still have their data.
     AcceptLoss,
 }
@@ -128,14 +120,14 @@ impl Remedy {
 
     /// The remedy if only the machines that pass `is_present` can help.
     fn among(group: &Group, census: &Census, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
-        let (mut unaided, mut unsure, mut disks) = (0, Vec::new(), Vec::new());
+        let (mut unaided, mut unsure, mut disks) = (0, 0, Vec::new());
         let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
         for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
             if receipts::lacks_for_good(replica, group, is_present) {
                 continue;
             }
             match is_stuck(&replica.proof, is_present) {
-                None if census.lacks_roster_proof(machine) => unsure.push(machine),
+                None if census.lacks_roster_proof(machine) => unsure += 1,
                 None => unaided += 1,
                 Some(Disk::Intact) => disks.push(machine),
                 Some(Disk::LostData) => {}
@@ -143,10 +135,10 @@ impl Remedy {
         }
         if unaided >= group.majority() {
             Remedy::Wait
-        } else if unaided + unsure.len() >= group.majority() {
-            Remedy::Vouch { disks: Vec::new(), disks_needed: 0, unsure }
-        } else if unaided + unsure.len() + disks.len() >= group.majority() {
-            Remedy::Vouch { disks, disks_needed: group.majority() - unaided - unsure.len(), unsure }
+        } else if unaided + unsure >= group.majority() {
+            Remedy::Vouch { disks: Vec::new(), disks_needed: 0 }
+        } else if unaided + unsure + disks.len() >= group.majority() {
+            Remedy::Vouch { disks, disks_needed: group.majority() - unaided - unsure }
         } else {
             Remedy::AcceptLoss
         }
@@ -244,27 +236,12 @@ fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census)
     }
 }
 
-/// Returns the one of these machines whose restart check a word would best end: it has the newest roster. Once the cluster has
-/// an electorate, no word ends that check.
-fn best_informed<'a>(machines: &[MachineId], census: &'a Census) -> Option<&'a MachineStatus> {
-    let unsure = machines.iter().filter(|&&machine| census.awaits_word_for_roster(machine));
-    unsure.filter_map(|&machine| census.status(machine)).min_by_key(|status| Reverse(status.roster_edition))
-}
-
-/// Says why these machines need an operator's word, and what that attests.
-fn reason_to_vouch(machines: &[MachineId], census: &Census) -> String {
-    let Some(unsure) = best_informed(machines, census) else {
-        return format!(
-            "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
-             have started without their data. If that cannot be put right, and",
-            silent_seeds(census).unwrap_or_default()
-        );
-    };
+/// Says why machines need an operator's word.
+fn reason_to_vouch(census: &Census) -> String {
     format!(
-        "Machines have restarted, and until the upgrade is finalized they hold no election before every other has confirmed \
-         that no loss was accepted while they were down. They wait for {}: each must be running on its own disk, with its \
-         watermark, and within reach. If that cannot be put right, no loss was accepted elsewhere, and",
-        addresses(census, unsure.unheard.iter().copied())
+        "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+         have started without their data. If that cannot be put right, and",
+        silent_seeds(census).unwrap_or_default()
     )
 }
 
@@ -287,7 +264,7 @@ impl Advice {
             Advice::Vouch { machines } => format!(
                 "{} these computers only restarted and were neither restored nor cloned, give your word: \
                  `rightlink vouch {} --cluster-id {}`",
-                reason_to_vouch(machines, census),
+                reason_to_vouch(census),
                 arguments(machines),
                 census.roster.cluster
             ),

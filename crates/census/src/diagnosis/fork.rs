@@ -11,13 +11,9 @@ use crate::words::list;
 
 /// Says why the machines that are up are too few, if they are: to accept a loss if there is one, and otherwise to restart.
 pub(super) fn reason(census: &Census, has_loss: bool) -> Option<String> {
-    // In format 7 a word ends the restart check, but none helps if most machines wait for a fork. One may have joined since
-    // they were restarted for that.
-    let leaving = census.up().filter(|status| status.ext.is_leaving).count();
     // Groups serve unchecked while all their members run. But then no further machine can be started to end the check.
-    let are_all_up = census.roster.electorate().is_some() && census.up().count() == census.machines.len();
+    let are_all_up = census.up().count() == census.machines.len();
     let is_held_up = census.up().any(|status| status.lacks_roster_proof || status.ext.is_leaving)
-        && (census.roster.electorate().is_some() || 2 * leaving >= census.up().count())
         && (are_all_up || !census.is_serving());
     let quorum = if has_loss { Quorum::Write } else { is_held_up.then_some(Quorum::Read)? };
     let elector = |machine| census.status(machine).filter(|status| !status.ext.is_leaving)?.ext.elector;
@@ -34,17 +30,10 @@ pub(super) fn describe(reason: &str, machines: &[MachineId], waivers: &Waivers, 
     });
     let alone = "One machine alone becomes a cluster that cannot grow, so start two spares with that flag too, on empty \
                  directories, and add them to the command. ";
-    let can_finalize = census.roster.electorate().is_none()
-        && census.roster.recovery().is_none()
-        && census.roster_is_serving()
-        && census.up().count() == census.machines.len();
-    let finalize = "To keep the cluster's id, put this release on every machine, run `rightlink upgrade finalize`, and ask \
-                    again. The rest applies only if you cannot. ";
     format!(
-        "{}{}{}The machines that are up cannot mend this cluster: {reason}. If no more can be brought back, make a new cluster of \
+        "{}{}The machines that are up cannot mend this cluster: {reason}. If no more can be brought back, make a new cluster of \
          these, whose id every client must then be given. Groups without a majority among them may lose writes. First \
          restart the node on {} with `--leave-cluster {old}`. {}Then run `rightlink fork {}{} --cluster-id {old} --yes`",
-        if can_finalize { finalize } else { "" },
         unreadable_leaves(census).unwrap_or_default(),
         away.unwrap_or_default(),
         list(&nodes),

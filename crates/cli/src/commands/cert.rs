@@ -188,9 +188,6 @@ async fn await_write_quorum(target: &Target, name: &str) -> std::result::Result<
     let deadline = Instant::now() + target.timeout;
     loop {
         let census = Census::take(&fleet).await.map_err(|error| error.to_string())?;
-        if census.roster.electorate().is_none() {
-            return Ok(());
-        }
         // The roster's leader reaches the others, which a machine that has just been revoked does not.
         let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
         let reason = match leader.filter(|_| census.roster.settings.revoked.contains(name)) {

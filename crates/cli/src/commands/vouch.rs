@@ -1,5 +1,4 @@
 //! `rightlink vouch`: the operator's word that some computers only restarted, and were neither restored nor cloned.
-//! In format 7 it is also the word that no loss was accepted while they were down.
 //!
 //! It exits with 0 only if the word was needed, and every group that a word can help then serves.
 
@@ -83,9 +82,7 @@ async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, Vec<Ad
         let name = identify(first.1.address(), first.0.machine, &census)?;
         let shards = with_further_shards(first, fleet, &census).await?;
         let reason = reason_not_to_vouch(&merge(shards.iter().map(|(status, _)| &**status)));
-        let is_helped = |status: &MachineStatus| {
-            reason_not_to_vouch(status).is_none() || census.awaits_word_for_roster(status.machine)
-        };
+        let is_helped = |status: &MachineStatus| reason_not_to_vouch(status).is_none();
         let helped =
             Vec::from_iter(shards.into_iter().filter(|(status, _)| is_helped(status)).map(|shard| shard.1));
         match reason.filter(|_| helped.is_empty()) {

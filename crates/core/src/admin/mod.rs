@@ -95,7 +95,7 @@ pub enum AdminRequest {
     },
     /// The machines that a waiting machine was told to join.
     Seeds,
-    /// From the tool of an earlier release: the word that this machine has missed no recovery. Only format 7 heeds it.
+    /// No machine obeys this. It keeps its place in the encoding.
     VouchForRoster,
     /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
     Draft(Box<Roster>),

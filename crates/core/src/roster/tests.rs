@@ -321,19 +321,6 @@ fn the_claim_of_an_era_does_not_know_what_was_founded_in_it() {
 }
 
 #[test]
-fn recoveries_of_format_7_that_never_heard_of_each_other_are_kept_apart() {
-    let mut original = cluster(3, 0);
-    original.ext = RosterExt::default();
-    let differ = |one: &Roster, other: &Roster| one.has_other_recovery(other.edition, other.lineage());
-    // Both runs choose the same block.
-    let (first, second) = (refound(&original, 1), refound(&original, 1 + 4294));
-    let first_again = refound(&first, 3);
-    assert!(differ(&first, &second) && differ(&first_again, &second) && differ(&second, &first_again));
-    assert!(!differ(&first_again, &first) && !differ(&original, &first_again));
-    assert!(!second.knows_run(first.lineage().head()));
-}
-
-#[test]
 fn a_new_era_begins_without_a_retention() {
     let mut roster = cluster(3, 0);
     let anchor = crate::ClockReading { time_of_day: crate::TimeOfDay(0), elapsed: Default::default() };

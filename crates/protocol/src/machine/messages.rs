@@ -13,7 +13,6 @@ use crate::base::overload::value_budget::Claim;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
-use crate::cluster::identity::unanimous_check::UnanimousCheck;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
@@ -246,8 +245,7 @@ impl Machine {
             Message::WhichEdition(number) => RosterSync::name_edition(from, number, &mut self.replicas, env),
             Message::Edition(echo, edition) => env.identity.roster_lease.handle_answer(echo, edition),
             Message::Quorum(message) => Rounds::handle(from, *message, env),
-            Message::CompareRosters(start) => UnanimousCheck::answer(from, start, env),
-            Message::RostersCompared(comparison) => UnanimousCheck::handle_answer(from, *comparison, env),
+            Message::CompareRosters(_) | Message::RostersCompared(_) => {}
             Message::RosterDelta(amendment) if amendment.has_forked_from(&env.roster) => {
                 self.compare_descent(from)
             }

@@ -31,7 +31,6 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Address, Response, Seen};
 
 use self::beat::Ticker;
-use self::identity::admissions::Admissions;
 use self::identity::leaving::Leaving;
 pub use self::identity::rivals::RIVAL_HISTORIES;
 use self::identity::rivals::Rivals;
@@ -116,7 +115,6 @@ pub struct Machine {
     summaries: Summaries,
     inquirers: Inquirers,
     parcels: ParcelLookups,
-    admissions: Admissions,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
     tickets: Tickets,
@@ -145,9 +143,8 @@ impl Machine {
         let sealed = upgrade::format_of_marks(&recovered);
         let Recovery { replicas, dropped, lineage, roster, clock, uptime, log, pages, receipts, audit } =
             Recovery::new(recovered, roster, start);
-        let pledge = log.found_pledge();
-        let elector = Elector::new(pledge, (me, start), &roster);
-        let roster_check = RosterCheck::new(now, (me, start), &roster, pledge);
+        let elector = Elector::new(log.found_pledge(), (me, start), &roster);
+        let roster_check = RosterCheck::new(now, (me, start), &roster);
         let mut env = Env {
             me,
             address,
@@ -222,7 +219,6 @@ impl Machine {
             summaries: Summaries::default(),
             parcels: ParcelLookups::default(),
             inquirers: Inquirers::default(),
-            admissions: Admissions::new(&env.roster),
             reported_bytes: BTreeMap::new(),
             tickets: Tickets::new(start),
             audit_gate: Gate::default(),
@@ -361,14 +357,6 @@ impl Machine {
         self.env.health.trusts_watermark = true;
     }
 
-    /// Names the starts that asked to join from this disk, which has logged nothing since. If one of them was admitted, the
-    /// machine is new, and so has forgotten no recovery. That says nothing for its replicas.
-    pub fn declare_applications(&mut self, starts: &[Start]) {
-        if starts.iter().any(|&start| self.env.roster.has_admitted(self.env.me, start)) {
-            self.env.identity.roster_check.in_format_7.note_newcomer();
-        }
-    }
-
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.load.gauge.handle_cores(cores);
@@ -414,7 +402,6 @@ impl Machine {
         }
         self.poll_audit();
         self.run_rounds();
-        self.admissions.poll(&mut self.env);
         self.summaries.poll(&self.replicas, &mut self.env, |request| effects.push(Effect::Disk(request)));
         if std::mem::take(&mut self.env.heartbeat_now) {
             self.replicas.pulse(&mut self.env);
@@ -511,7 +498,7 @@ impl Machine {
     fn poll_parts(&mut self) {
         // A sole voter that has stood aside before its check is over never elects itself.
         if !self.rivals.stands_aside && !self.is_leaving() {
-            RosterCheck::poll(self.directory_format(), &mut self.env);
+            RosterCheck::poll(&mut self.env);
             Rounds::poll(&mut self.env);
         }
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));

@@ -43,8 +43,6 @@ pub(crate) enum Sequel {
     Search(Ask),
     /// It is answered once its leaves have been read.
     Inspecting,
-    /// It is answered once the disk lists the applicant.
-    Held,
 }
 
 impl Machine {
@@ -83,7 +81,7 @@ impl Machine {
                 self.env.replies.push((client, response));
             }
             Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, deadline),
-            Ok(Sequel::Inspecting | Sequel::Held) => {}
+            Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }
     }
@@ -178,14 +176,11 @@ impl Machine {
             }
             // A machine that lost its disk gets its old number back even while the roster group is down. That gives it
             // no say: its groups refuse it while the old process answers, and otherwise fence that one (Rule 12).
-            AdminRequest::Join(applicant) if self.admissions.is_on_disk(&applicant.address, &self.env) => {
-                own_roster()
-            }
+            AdminRequest::Join(applicant) if roster.machine_at(&applicant.address).is_some() => own_roster(),
             AdminRequest::Join(applicant) => {
                 applicant.validate().map_err(invalid)?;
                 roster.check_admission(&applicant.address).map_err(invalid)?;
-                let is_new = self.admissions.hold(asker, applicant.address.clone(), &self.env);
-                if is_new { change(Change::Join(applicant)) } else { Sequel::Held }
+                change(Change::Join(applicant))
             }
             AdminRequest::Set(setting @ (Setting::MaxHold(_) | Setting::Release(_))) => {
                 roster.require(Format::V10, "a hold").map_err(invalid)?;
@@ -262,13 +257,9 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
-                self.env.identity.roster_check.in_format_7.vouch();
                 done
             }
-            AdminRequest::VouchForRoster => {
-                self.env.identity.roster_check.in_format_7.vouch();
-                done
-            }
+            AdminRequest::VouchForRoster => return Err(invalid("no word stands in for the restart check")),
             AdminRequest::AwaitQuorum(epoch) => self.await_quorum(epoch)?,
             AdminRequest::Upgrade(request) => self.upgrade(request)?,
             AdminRequest::Recover(request) => self.recover(request)?,
@@ -337,7 +328,7 @@ impl Machine {
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.statuses(&self.env),
             lacks_roster_proof: self.env.identity.roster_check.lacks_proof(),
-            unheard: self.env.identity.roster_check.unheard(&self.env.roster),
+            unheard: self.env.identity.roster_check.unheard(),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,

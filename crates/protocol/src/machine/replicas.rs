@@ -11,7 +11,6 @@ use crate::admin::ReplicaStatus;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
-use crate::cluster::identity::unanimous_check::UnanimousCheck;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::heartbeat::ReplicaHeartbeat;
@@ -417,8 +416,7 @@ impl Replicas {
         };
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.watermarked = groups(Replica::has_only_watermark);
-            let in_format_7 = UnanimousCheck::pledge(env);
-            batch.mark.pledge = env.identity.elector.pledge(batch.seq, env.me, &env.roster, in_format_7);
+            batch.mark.pledge = env.identity.elector.pledge(batch.seq, &env.roster);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

@@ -58,16 +58,13 @@ pub struct Report {
     pub(crate) goal: Option<Position>,
 }
 
-/// The answer to [`Message::CompareRosters`].
+/// The restart check of format 7 sent this. It is only decoded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Comparison {
-    /// The start that asked. An answer to an earlier one may be from before the recovery.
-    pub(crate) asker: Start,
-    pub(crate) edition: u64,
-    /// The sender has passed, and has been running for [`TIME_TO_HEAR`], so no other answer is waited for.
-    pub(crate) is_established: bool,
-    /// The sender's witnesses, or `None` if it has passed. Passing them on spares a large cluster from asking everyone.
-    pub(crate) witnesses: Option<BTreeSet<MachineId>>,
+    asker: Start,
+    edition: u64,
+    is_established: bool,
+    witnesses: Option<BTreeSet<MachineId>>,
 }
 
 /// How good a process's title to its machine is. Of two twins, the one that compares higher stays.

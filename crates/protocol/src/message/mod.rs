@@ -102,7 +102,7 @@ pub(crate) enum Message {
     WhichEdition(Start),
     Edition(Start, u64),
     Roster(Box<Roster>),
-    /// From a machine that has restarted, and takes part in no election until it has [compared](crate::cluster::identity::roster_check).
+    /// No machine sends this or the next. They keep their places in the encoding.
     CompareRosters(Start),
     RostersCompared(Box<Comparison>),
     /// The sender knows that it was removed.

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use rightlink_disk::DiskError;
 use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
+use rightlink_protocol::Format;
 use rightlink_protocol::roster::MAX_SHARDS;
-use rightlink_protocol::{Format, Start};
 use rightlink_wire::{Address, FORMAT};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -29,13 +29,9 @@ const DRAINED: &str = ".drained";
 /// One with this ending says that the folder is only a [draft](crate::identity::draft).
 const DRAFT: &str = ".draft";
 const SHARD: &str = "shard-";
-/// Lists the latest starts that asked to join from this directory, until its first batch is logged.
-const APPLICATIONS: &str = "applications";
-const APPLICATIONS_DRAFT: &str = "applications.new";
-const APPLICATIONS_KEPT: usize = 64;
-/// The last is there if the directory is the root of a file system.
+/// Earlier releases noted a request to join in `applications`. The last is there if the directory is the root of a file system.
 const EXPECTED_ENTRIES: [&str; 5] =
-    [IDENTITY, IDENTITY_DRAFT, APPLICATIONS, APPLICATIONS_DRAFT, "lost+found"];
+    [IDENTITY, IDENTITY_DRAFT, "applications", "applications.new", "lost+found"];
 
 pub struct Directory {
     path: PathBuf,
@@ -302,33 +298,6 @@ impl Directory {
         let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
         let owner = |entry: &fs::DirEntry| Owner::of_folder(entry.file_name().to_str()?.strip_suffix(DRAFT)?);
         Ok(entries.iter().filter_map(owner).collect())
-    }
-
-    /// Call this before `start` asks to join. If it is admitted and the power fails, a later start can then tell that the
-    /// directory is empty because the machine is new, and not because it has lost its disk.
-    pub fn note_application(&self, start: Start) -> io::Result<()> {
-        self.check_in_place()?;
-        let starts = [start].into_iter().chain(self.applications()?).take(APPLICATIONS_KEPT);
-        let lines: String = starts.map(|start| format!("{:016x}\n", start.0)).collect();
-        replace_durably(&OsFs, &self.path.join(APPLICATIONS), lines.as_bytes())
-    }
-
-    /// The starts that have asked to join, newest first. There are none once a batch has been logged here.
-    pub fn applications(&self) -> io::Result<Vec<Start>> {
-        let file = read_whole(&OsFs, &self.path.join(APPLICATIONS))?.unwrap_or_default();
-        let start = |line| u64::from_str_radix(line, 16).ok().map(Start);
-        Ok(String::from_utf8_lossy(&file).lines().filter_map(start).collect())
-    }
-
-    /// Call this when the first batch is logged, before the member acts on that.
-    pub fn end_applications(&self) -> io::Result<()> {
-        let paths = [APPLICATIONS, APPLICATIONS_DRAFT].map(|name| self.path.join(name));
-        for path in paths.iter().filter(|path| path.exists()) {
-            self.check_in_place()?;
-            OsFs.remove(path)?;
-            self.locked.sync_all()?;
-        }
-        Ok(())
     }
 
     /// Creates the folder if there is none.

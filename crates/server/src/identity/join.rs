@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -28,8 +28,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const MAX_CALLERS: usize = 4;
-/// How long the driver has to note the application. It never does if it has stopped.
-const NOTE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A machine that has called this one as a peer, and so must know of it.
 #[derive(PartialEq)]
@@ -62,7 +60,7 @@ impl Joiner {
     }
 
     fn run(self, new_callers: Receiver<Invitation>) {
-        let (mut callers, noting) = (VecDeque::<Invitation>::new(), Once::new());
+        let mut callers = VecDeque::<Invitation>::new();
         let mut pause = FIRST_PAUSE;
         let mut last_complaint = Instant::now();
         loop {
@@ -78,7 +76,7 @@ impl Joiner {
             let to_seeds =
                 self.seeds.iter().flat_map(|seed| self.call_seed(seed).map(move |call| (seed, None, call)));
             for (address, drafted, call) in to_callers.chain(to_seeds) {
-                match call.and_then(|call| self.apply_to(address, drafted, call, &noting)) {
+                match call.and_then(|call| self.apply_to(address, drafted, call)) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
                         tracing::warn!(event = "cannot_join", through = %address, %error, "cannot join, and will keep trying");
@@ -117,7 +115,6 @@ impl Joiner {
         address: &Address,
         drafted: Option<ClusterId>,
         mut call: Call,
-        noting: &Once,
     ) -> io::Result<Option<Notice>> {
         call.require_machine(self.guard.as_deref())?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
@@ -165,34 +162,19 @@ impl Joiner {
         if call.cluster.is_some_and(|theirs| *self.cluster.get_or_init(|| theirs) != theirs) {
             return Ok(None);
         }
-        if call.cluster.is_some() && self.owner.is_none() {
-            noting.call_once(|| {
-                let (noted, wait) = mpsc::sync_channel(0);
-                self.driver.post(Notice::Applying(noted));
-                let _ = wait.recv_timeout(NOTE_PATIENCE);
-            });
-        }
         // A machine that has not heard from the roster's leader takes no application, but its roster may list this one already.
+        let lists_me = |roster: &Roster| roster.machine_at(&self.applicant.address).is_some();
         let reply = call.ask(&AdminRequest::Join(self.applicant.clone())).or_else(|refusal| {
-            let lists_me =
-                |reply: &_| matches!(reply, AdminReply::Roster(roster) if self.is_old_member(roster));
-            call.ask(&AdminRequest::Roster).ok().filter(lists_me).ok_or(refusal)
+            let is_listing = |reply: &_| matches!(reply, AdminReply::Roster(roster) if lists_me(roster));
+            call.ask(&AdminRequest::Roster).ok().filter(is_listing).ok_or(refusal)
         });
         Ok(match reply? {
-            AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
+            AdminReply::Roster(roster) if lists_me(&roster) => {
                 // Now, or a revoked caller's requests would queue up while the machine starts.
                 self.guard.iter().for_each(|guard| guard.set_revoked(&roster.settings.revoked));
                 Some(Notice::Admitted(roster))
             }
             _ => None,
         })
-    }
-
-    /// Whether the roster lists this machine, and not by an application of this start. Such an admission may be on no disk
-    /// yet, so only the answer to an application may tell of it (Rule 11).
-    fn is_old_member(&self, roster: &Roster) -> bool {
-        let Applicant { address, start, .. } = &self.applicant;
-        let is_old = |machine| roster.is_first_edition() || !roster.has_admitted(machine, *start);
-        roster.machine_at(address).is_some_and(is_old)
     }
 }

@@ -104,7 +104,7 @@ pub fn check(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>) -> R
 /// The seeds that a restarted machine's roster does not list. They are asked for theirs.
 ///
 /// The cluster may have moved to them after a recovery, and left nobody at the old addresses to say so. Or the disk may be
-/// an image from before they joined a cluster of one, which could grow in format 7.
+/// an image from before they joined.
 pub struct Unlisted {
     silent: Vec<Address>,
     answered: Vec<Address>,
@@ -149,8 +149,7 @@ impl Unlisted {
             return;
         }
         self.asked_at = now;
-        let (roster, is_waiting) = (machine.roster(), machine.awaits_seeds());
-        if machine.stands_aside() || !is_waiting {
+        if machine.stands_aside() || !machine.awaits_seeds() {
             return;
         }
         if !std::mem::replace(&mut self.has_warned, true) {
@@ -160,7 +159,7 @@ impl Unlisted {
                 self.silent.join(", ")
             );
         }
-        self.ask(roster.cluster);
+        self.ask(machine.roster().cluster);
     }
 
     /// A seed that is in no cluster stays silent, since it may have lost the disk that would know better.

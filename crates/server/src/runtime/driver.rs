@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use rightlink_access::Guard;
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::roster::Applicant;
-use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{ClientId, ClusterId};
 use rightlink_wire::{Address, Request, Response};
 
@@ -140,7 +139,6 @@ pub struct Driver {
     is_told_to_stop: bool,
     /// The last order that the first shard has given.
     order: Option<Order>,
-    has_logged: bool,
 }
 
 impl Driver {
@@ -156,7 +154,6 @@ impl Driver {
             saturation: SaturationMeter::new(Instant::now()),
             is_told_to_stop: false,
             order: None,
-            has_logged: false,
         }
     }
 
@@ -356,13 +353,7 @@ impl Driver {
                     member.prepare_to_stop(now, has_left);
                 }
             }
-            (Notice::Disk(event), Phase::Member(member)) => {
-                if matches!(event, DiskEvent::Logged(_)) && !std::mem::replace(&mut self.has_logged, true) {
-                    let ended = self.host.directory.end_applications();
-                    ended.map_err(ServerError::while_trying_to("remove the note of the request to join"))?;
-                }
-                member.handle_disk(now, event)
-            }
+            (Notice::Disk(event), Phase::Member(member)) => member.handle_disk(now, event),
             (Notice::Resolved(peer, found), Phase::Member(member)) => {
                 member.handle_resolved(now, peer, found)
             }
@@ -379,16 +370,12 @@ impl Driver {
             (Notice::Caller(caller), Phase::Waiting(waiting)) => {
                 waiting.handle_caller(caller, &self.host.directory)
             }
-            // If the note cannot be written, a power cut only leaves the machine as one that may have lost its disk.
-            (Notice::Applying(_noted), Phase::Waiting(_)) => {
-                let _ = self.host.directory.note_application(self.host.me.start);
-            }
             (Notice::Admitted(roster), Phase::Waiting(_)) => {
                 let identity = Identity::within(*roster, &self.host.me.address);
                 self.enter_cluster(identity.expect("the joiner checked that we are listed"))?;
             }
             // The machine was made a founder while its request to join was on its way.
-            (Notice::Applying(_) | Notice::Admitted(_), Phase::Member(_)) => {}
+            (Notice::Admitted(_), Phase::Member(_)) => {}
             (
                 Notice::Disk(_)
                 | Notice::Resolved(..)

@@ -143,7 +143,6 @@ impl Member {
         machine.declare_zone(host.me.zone.clone());
         machine.want_shards(node.shards);
         node.may_leave.into_iter().for_each(|cluster| machine.allow_leaving(cluster));
-        machine.declare_applications(&host.directory.applications().unwrap_or_default());
         if lacks_mark {
             crate::identity::proof_log::report_missing_mark(
                 &mut machine,

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::mpsc::SyncSender;
 
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
@@ -21,8 +20,6 @@ pub enum Notice {
     Resolved(MachineId, Option<SocketAddr>),
     /// A connection to a peer has come through its handshake, or has not.
     Dialled(MachineId, io::Result<Stream>),
-    /// The joiner is about to ask a cluster for admission. It waits until this sender is dropped.
-    Applying(SyncSender<()>),
     /// A member of a cluster answered this waiting machine with a roster that lists it.
     Admitted(Box<Roster>),
     /// The roster of a seed that a restarted machine has asked.

@@ -1,14 +1,11 @@
 //! A machine that is started wrongly says why and changes nothing. One that is started rightly needs nobody.
 
+use std::fs;
 use std::net::TcpListener;
-use std::sync::mpsc;
-use std::{fs, thread};
 
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::codec;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::Roster;
 use rightlink_server::{Options, Server, ServerError};
-use rightlink_wire::{FailureKind, Hello, Op, Outcome, Request, Response};
 use tempfile::{TempDir, tempdir};
 
 use crate::harness::*;
@@ -217,36 +214,4 @@ fn an_address_that_is_not_up_yet_is_no_bad_input() {
     let late =
         Options { listen: "192.0.2.1:7400".into(), insecure: true, ..options(&parent.path().join("new")) };
     assert!(!Server::open(late, 0).err().expect("it should not start").is_bad_input());
-}
-
-/// An application can time out and still take effect. The roster in the seed's memory may then be on no disk (bug 17).
-#[test]
-fn a_newcomer_whose_application_failed_applies_again_although_the_roster_lists_it() {
-    let (dir, seed) = (tempdir().unwrap(), free_address());
-    let node = Node::start(joining(dir.path(), &seed));
-    let mut roster = new_roster(&node.applicants());
-    roster.edition += 1;
-    let (listener, hello) = (TcpListener::bind(&seed).unwrap(), Hello::of_machine(Some(roster.cluster.0)));
-    let listing = Outcome::Admin(codec::encode(&AdminReply::Roster(roster)).into());
-    let (applied, applications) = mpsc::channel();
-    thread::spawn(move || {
-        for mut wire in listener.incoming().flatten().map(Wire::from) {
-            if wire.frame().is_some() {
-                wire.send(|out| hello.encode_frame(out));
-            }
-            while let Some(frame) = wire.frame() {
-                let outcome = if Request::decode(frame).unwrap().op == Op::from(&AdminRequest::Roster) {
-                    listing.clone()
-                } else {
-                    let _ = applied.send(());
-                    Outcome::failed(FailureKind::Unavailable, "the roster's group did not answer")
-                };
-                wire.send(|out| Response::plain(1, outcome).encode_frame(out));
-            }
-        }
-    });
-    for _ in 0..3 {
-        eventually("it applies again", || applications.try_recv().ok());
-    }
-    assert_eq!(node.cluster(), None);
 }

@@ -75,8 +75,6 @@ pub struct Image {
     covered: LogSeq,
     log: VecDeque<Bytes>,
     pub damaged: bool,
-    /// The start that asked to join, until the first batch is logged. It stands for the server's file `applications`.
-    pub application: Option<Start>,
     /// `None` until a start on this disk has kept a watermark.
     link: Option<Link>,
     /// What the last checkpoint replaced.
@@ -115,7 +113,7 @@ impl Image {
     }
 
     pub fn blank(roster: Roster) -> Image {
-        let (rows, pages, hung, covered, log, application) = Default::default();
+        let (rows, pages, hung, covered, log) = Default::default();
         Image {
             format: roster.format(),
             roster,
@@ -128,7 +126,6 @@ impl Image {
             covered,
             log,
             damaged: false,
-            application,
             replaced: None,
             link: None,
         }
@@ -524,7 +521,6 @@ impl Disk {
                 self.watermark.iter_mut().for_each(|kept| kept.mark = self.mark.clone());
                 // The machine's first batch records what it made of the damage.
                 (self.syncing, self.image.damaged) = (false, false);
-                self.image.application = None;
                 Ok(DiskEvent::Logged(self.mark.as_ref().expect("there was a batch").synced))
             }
             Job::Store => {

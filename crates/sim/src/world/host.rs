@@ -38,11 +38,6 @@ pub struct Host {
     pub unmounted: Option<Image>,
     /// Whether a process here has claimed an incarnation since the machine got a twin.
     pub has_claimed: bool,
-    /// Whether a process here, other than the one that was admitted, has found no mark, watermark or application.
-    pub has_started_bare: bool,
-    /// Whether the latest process found no application, and no mark or watermark that knows of recoveries. The machine wrote
-    /// those itself, so this alone would excuse one that wrote them wrongly.
-    pub began_as_no_witness: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -158,8 +153,6 @@ impl Host {
             backup: None,
             unmounted: None,
             has_claimed: false,
-            has_started_bare: false,
-            began_as_no_witness: false,
             refuses: true,
             wall_clock_error: 0,
             reboots: 0,
@@ -201,7 +194,6 @@ impl World {
         let disk = Disk::new(Image::blank(roster), self.setup.sync_time);
         self.hosts.insert(id, Host::new(applicant.address.clone(), disk));
         self.boot(id, applicant.start);
-        self.host(id).has_started_bare = false;
         id
     }
 
@@ -216,13 +208,7 @@ impl World {
             (host.marked_cluster, host.disk.mark, host.disk.watermark) = (host.cluster(), None, None);
         }
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
-        let (recovered, application) = (host.disk.recover(start), host.disk.image.application);
-        let mut marks = recovered.mark.iter().chain(&recovered.watermark);
-        host.has_started_bare |=
-            recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
-        host.began_as_no_witness =
-            marks.all(|mark| mark.pledge == Default::default()) && application.is_none();
-        let mut machine = Machine::new(Time::ZERO, config, recovered);
+        let mut machine = Machine::new(Time::ZERO, config, host.disk.recover(start));
         // The processes of a real computer share one clock, so those with rates of their own know no uptime.
         if error == 1.0 {
             machine.handle_uptime(Uptime { boot: host.reboots, elapsed: clock.began - Time::ZERO });
@@ -230,7 +216,6 @@ impl World {
         machine.handle_format(host.disk.image.format);
         machine.want_shards(Some(shards));
         machine.handle_crowding(is_crowded);
-        machine.declare_applications(application.as_slice());
         // A simulated machine leaves for good in the step in which it is removed.
         machine.allow_farewell();
         if trusts_watermark {

@@ -126,7 +126,7 @@ pub struct World {
     pub trace: Trace,
     /// The groups in which two disks were made to forget at once, although that was not intended.
     pub(crate) doubly_injured: Vec<GroupId>,
-    /// Whether waiting for progress includes [`World::vouch_for_bare_machines`] and [`World::fork_without_loss`].
+    /// Whether waiting for progress includes [`World::fork_without_loss`].
     pub(crate) has_operator_for_restarts: bool,
     /// The machines that have had a disk or a watermark harmed, or have run on another.
     ever_injured: BTreeSet<MachineId>,

@@ -123,8 +123,7 @@ impl World {
         {
             trace!(self, Story, "{} is admitted", applicant.address);
             self.operator.applications.clear();
-            let machine = self.admit(&applicant, *roster);
-            self.host(machine).disk.image.application = Some(applicant.start);
+            self.admit(&applicant, *roster);
         }
     }
 

@@ -88,9 +88,6 @@ impl World {
                 }
                 Err(unsettled) => trace!(self, Story, "waiting: {unsettled}"),
             }
-            if self.has_operator_for_restarts {
-                self.vouch_for_bare_machines()?;
-            }
             self.run_for(LOOK_EVERY)?;
         }
     }

@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_census::diagnosis::{self, Advice};
+use rightlink_census::diagnosis;
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{ClusterId, Format, Machine, MachineId};
+use rightlink_protocol::{ClusterId, Machine, MachineId};
 
 use super::{World, trace};
 use crate::{Broken, Violation};
@@ -61,40 +61,6 @@ impl World {
             true => self.run_for(TIME_TO_SPREAD),
             false => Err(Broken::Status.by(format!("{id} does not pass its restart check"))),
         }
-    }
-
-    /// Gives the word for a roster in the two cases in which a cluster of format 7 needs it with all its machines up. Either all have
-    /// restarted, and those that are waited for have lost their marks and their watermarks. Or half of the machines have lost
-    /// those while the upgrade is being finalized, so that no majority can say that it has not ended.
-    ///
-    /// The word is given only if `status` asks for it, and only to the machine that it names.
-    pub fn vouch_for_bare_machines(&mut self) -> Result<(), Violation> {
-        let is_bare = |id: &MachineId| {
-            self.hosts.get(id).is_some_and(|host| {
-                host.has_started_bare && host.began_as_no_witness && host.machine().is_some()
-            })
-        };
-        let waits_only_for_those = |machine: &Machine| {
-            let status = machine.status();
-            status.lacks_roster_proof && status.unheard.iter().all(is_bare)
-        };
-        let is_sealed_and_waits = |machine: &Machine| {
-            machine.directory_format() > Format::V7 && machine.status().lacks_roster_proof
-        };
-        let lacks_majority = 2 * self.machines().iter().filter(|id| is_bare(id)).count()
-            >= self.machines().len()
-            && self.running().any(|(_, machine)| is_sealed_and_waits(machine));
-        let can_ask = self.machines().into_iter().any(|id| self.answering(id).is_some());
-        if can_ask
-            && self.roster().electorate().is_none()
-            && (lacks_majority || self.running().all(|(_, machine)| waits_only_for_those(machine)))
-        {
-            let advice = diagnosis::advice(&self.status(World::run_for)?);
-            if let Some(Advice::Vouch { machines }) = advice.first() {
-                machines.iter().for_each(|&machine| self.tell(machine, &AdminRequest::Vouch));
-            }
-        }
-        Ok(())
     }
 
     fn take_census(

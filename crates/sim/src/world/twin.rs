@@ -51,7 +51,6 @@ impl World {
         if disk == TwinDisk::Image && !self.setup.trusts_watermarks {
             twin.disk.watermark = self.hosts[&id].disk.watermark.clone();
             // The image has what such a start wrote in the watermark.
-            twin.has_started_bare = self.hosts[&id].has_started_bare;
         }
         self.twins.insert(id, twin);
         self.as_twin(id, |world| world.inject(Fault::Restart(id)))

@@ -227,7 +227,7 @@ fn at_most_one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_m
         world.run_for(5 * SECOND)?;
         if how != Crash::Kill {
             let Advice::Vouch { machines } = advice(&world.status(World::run_for)?).remove(0) else {
-                panic!("no word is asked for in format {format} after {how:?}");
+                panic!("no word is asked for after {how:?}");
             };
             machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch));
             world.run_for(5 * SECOND)?;

@@ -228,25 +228,6 @@ impl Electorate {
         (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
-    /// Returns what a completion that leaves its `own` laggards must name in format 8, which forgets a whole list when one of
-    /// them leaves. An entry names one list. If more must be added, this returns nothing, and the change has to wait.
-    pub fn laggards_to_name(
-        &self,
-        own: Electors,
-        has_synced: impl Fn(MachineId, ElectorId) -> bool,
-    ) -> Option<Electors> {
-        let next = self.next.as_ref()?;
-        let awaited =
-            self.laggards.iter().filter(|some| !some.iter().any(|(&machine, &id)| has_synced(machine, id)));
-        let rests = awaited.cloned().map(|mut rest| {
-            rest.retain(|machine, id| next.get(machine) == Some(id));
-            rest
-        });
-        let mut new = rests.chain([own]).filter(|list| !list.is_empty() && !self.laggards.contains(list));
-        let first = new.next().unwrap_or_default();
-        new.all(|other| other == first).then_some(first)
-    }
-
     /// Leaves out the lists if they are the same in that edition, so that a delta of the roster stays small.
     pub(crate) fn omit_lists_known_in(&mut self, edition: u64) {
         if self.changed_in <= edition {

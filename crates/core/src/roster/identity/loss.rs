@@ -16,7 +16,7 @@ use super::origin;
 use super::remains::Remains;
 use crate::base::extension::extension;
 use crate::roster::{ElectorId, Quorum, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
-use crate::{Format, MachineId, Start};
+use crate::{MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
 const STAMPS_PER_RECOVERY: u64 = 1 << 40;
@@ -202,14 +202,6 @@ impl Roster {
             && !head.is_some_and(|head| runs[*bound..].contains(&head) && self.is_claim())
     }
 
-    /// Says whether the newer of this roster and another lacks a recovery that the older has. Only format 7 can have such a
-    /// pair, since its recoveries needed no quorum.
-    pub fn has_other_recovery(&self, edition: u64, lineage: &Lineage) -> bool {
-        let lacks_theirs = self.edition >= edition && !self.lineage().includes(lineage.head());
-        let lack_ours = edition >= self.edition && !lineage.includes(self.lineage().head());
-        self.format() == Format::V7 && (lacks_theirs || lack_ours)
-    }
-
     /// Says why only a fork can do what takes this quorum, if that is so. `elector` gives the id with which a machine answers.
     pub fn reason_to_fork(
         &self,
@@ -219,13 +211,7 @@ impl Roster {
         if self.is_unfinished_fork() {
             return Some("a fork has begun and not ended".into());
         }
-        let Some(electorate) = self.electorate() else {
-            return Some(format!(
-                "the cluster is still in format {}, in which no loss can be accepted",
-                self.format()
-            ));
-        };
-        let shortfall = electorate.shortfall(quorum, |machine, id| elector(machine) == Some(id))?;
+        let shortfall = self.electorate()?.shortfall(quorum, |machine, id| elector(machine) == Some(id))?;
         Some(format!(
             "{} needs {} of the {} machines, each with its watermark, and has {} (missing: {})",
             if quorum == Quorum::Write { "accepting a loss" } else { "a restart" },

@@ -58,18 +58,13 @@ impl Elector {
     }
 
     /// Returns the pledge for the mark of `batch`. The disk has `roster`'s epoch once that batch is synced.
-    /// `in_format_7` is the pledge of a computer that has never seen an electorate.
-    pub fn pledge(&mut self, batch: LogSeq, me: MachineId, roster: &Roster, in_format_7: Pledge) -> Pledge {
+    pub fn pledge(&mut self, batch: LogSeq, roster: &Roster) -> Pledge {
         let epoch = roster.epoch();
         let is_newer = |pledged| pledged != epoch && roster.has_epoch(pledged) && !epoch.contests(pledged);
         if roster.electorate().is_some() && self.pledged.is_none_or(is_newer) {
             (self.pledged, self.pledged_in) = (Some(epoch), None);
         }
-        let Some(epoch) = self.pledged else {
-            self.id =
-                roster.first_elector_id(me).filter(|_| in_format_7 != Pledge::Unknown).unwrap_or(self.id);
-            return in_format_7;
-        };
+        let Some(epoch) = self.pledged else { return Pledge::Unknown };
         self.pledged_in.get_or_insert(batch);
         Pledge::Elector { id: self.id, epoch }
     }

@@ -7,5 +7,4 @@ pub(crate) mod roster_check;
 pub(crate) mod roster_lease;
 pub(crate) mod rounds;
 pub(crate) mod twins;
-pub(crate) mod unanimous_check;
 pub(crate) mod witness;

@@ -17,13 +17,11 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::unanimous_check::UnanimousCheck;
 use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
 use crate::message::quorum::{QuorumMessage, Verdict};
 use crate::roster::{Roster, Shortfall, Stage};
-use crate::storage::Pledge;
-use crate::{Format, MachineId, Moment, Start, Time};
+use crate::{MachineId, Moment, Start, Time};
 
 /// A check that takes longer than this is reported, and asks more collectors.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,8 +42,6 @@ pub struct RosterCheck {
     shortfall: Option<Shortfall>,
     /// A machine that `--join` names, and that the roster did not list at the start, has not answered since.
     pub has_silent_seed: bool,
-    /// The check that applies until the cluster has an electorate.
-    pub in_format_7: UnanimousCheck,
 }
 
 /// The search for collectors that answer.
@@ -59,8 +55,8 @@ struct Collectors {
 }
 
 impl RosterCheck {
-    /// Begins the check of a start that has found this pledge.
-    pub fn new(now: Time, (me, start): (MachineId, Start), roster: &Roster, pledge: Pledge) -> RosterCheck {
+    /// Begins the check of this start.
+    pub fn new(now: Time, (me, start): (MachineId, Start), roster: &Roster) -> RosterCheck {
         RosterCheck {
             started_at: now,
             is_pending: !roster.has_admitted(me, start),
@@ -70,7 +66,6 @@ impl RosterCheck {
             confirmation: None,
             shortfall: None,
             has_silent_seed: false,
-            in_format_7: UnanimousCheck::new(pledge),
         }
     }
 
@@ -95,27 +90,21 @@ impl RosterCheck {
     }
 
     /// Whether a silent seed may know that this group has grown since this disk was its only voter. A group that is being
-    /// added has no keys yet, and a cluster that has one machine in format 8 has never had another.
+    /// added has no keys yet, and a cluster that has one machine has never had another.
     pub fn may_have_missed_growth(&self, group: GroupId, roster: &Roster) -> bool {
         self.has_silent_seed
-            && (roster.copies_due() > 1 || roster.format() == Format::V7)
+            && roster.copies_due() > 1
             && roster.groups.get(&group).is_some_and(|entry| entry.stage != Stage::Unborn)
     }
 
     /// Returns the first few of the machines that are waited for, once the check has outlasted its timeout.
-    pub fn unheard(&self, roster: &Roster) -> Vec<MachineId> {
-        match &self.shortfall {
-            _ if !self.lacks_proof() => Vec::new(),
-            _ if roster.electorate().is_none() => self.in_format_7.shortfall(roster).missing,
-            shortfall => shortfall.iter().flat_map(|shortfall| shortfall.missing.clone()).collect(),
-        }
+    pub fn unheard(&self) -> Vec<MachineId> {
+        let shortfall = self.shortfall.as_ref().filter(|_| self.lacks_proof());
+        shortfall.map(|shortfall| shortfall.missing.clone()).unwrap_or_default()
     }
 
     /// Says what is waited for and how to end the wait, in a refusal or a log.
     pub fn describe_wait(&self, roster: &Roster) -> String {
-        if roster.electorate().is_none() {
-            return self.in_format_7.describe_wait(roster);
-        }
         let progress = self.shortfall.as_ref().map_or("too few did".into(), |shortfall| {
             let (Shortfall { found, electors, .. }, missing) = (shortfall, shortfall.name_missing(roster));
             format!("only {found} of {electors} did (waiting for: {missing})")
@@ -126,21 +115,16 @@ impl RosterCheck {
         )
     }
 
-    /// Ends the check if it can, and otherwise asks the collectors again when that is due. `directory` is the format
-    /// with which the machine's directory is sealed.
-    pub fn poll(directory: Format, env: &mut Env) {
+    /// Ends the check if it can, and otherwise asks the collectors again when that is due.
+    pub fn poll(env: &mut Env) {
         let check = &mut env.identity.roster_check;
-        check.has_timed_out |= check.uptime(env.now) >= TIMEOUT + env.peers.lenience();
+        check.has_timed_out |= env.now - check.started_at >= TIMEOUT + env.peers.lenience();
         if !check.is_pending {
             return;
         }
-        let has_passed = match env.roster.electorate() {
-            Some(_) => check.confirmation.as_ref().is_some_and(|confirmed| {
-                confirmed.edition <= env.roster.edition && env.roster.has_epoch(confirmed.epoch)
-            }),
-            None => UnanimousCheck::poll(directory, env),
-        };
-        let check = &mut env.identity.roster_check;
+        let has_passed = check.confirmation.as_ref().is_some_and(|confirmed| {
+            confirmed.edition <= env.roster.edition && env.roster.has_epoch(confirmed.epoch)
+        });
         if has_passed {
             (check.is_pending, env.heartbeat_now) = (false, true);
         } else if env.now >= check.ask_at {
@@ -150,7 +134,8 @@ impl RosterCheck {
     }
 
     fn ask(env: &mut Env) {
-        let Some(electorate) = env.roster.electorate() else { return UnanimousCheck::ask(env) };
+        // An empty disk begins with the roster that admitted its machine, which may be older than any electorate. Gossip replaces it.
+        let Some(electorate) = env.roster.electorate() else { return };
         let electors = Vec::from_iter(electorate.machines());
         let is_elector = || env.roster.first_shard_of(env.me).is_some_and(|first| electors.contains(&first));
         if electors.len() <= env.limits.electors_polled_by_each && is_elector() {
@@ -182,10 +167,6 @@ impl RosterCheck {
             }
             check.confirmation = Some(verdict);
         }
-    }
-
-    pub(super) fn uptime(&self, now: Time) -> Duration {
-        now - self.started_at
     }
 }
 

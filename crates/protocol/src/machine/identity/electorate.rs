@@ -13,7 +13,7 @@ use crate::machine::replicas::Replicas;
 use crate::persist::LogRecord;
 use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Quorum};
 use crate::storage::WatermarkPlace;
-use crate::{Format, Moment, Time};
+use crate::{Moment, Time};
 
 /// A change waits this long for a write quorum of the old list, and for a majority before it is given a newer list.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -58,11 +58,7 @@ impl ElectorateUpkeep {
         if electorate.is_joint() || electorate.laggards().next().is_some() {
             env.identity.rounds.await_syncs(env.now);
             let has_synced = env.identity.rounds.has_synced(epoch, roster);
-            let mut completion = electorate.completion(&has_synced, has_waited);
-            if roster.format() < Format::V9 {
-                completion = completion.and_then(|own| electorate.laggards_to_name(own, &has_synced));
-            }
-            if let Some(laggards) = completion {
+            if let Some(laggards) = electorate.completion(&has_synced, has_waited) {
                 env.moments |= Moment::ElectorateChanged;
                 return Some(ElectorateChange::Complete(epoch, laggards));
             }

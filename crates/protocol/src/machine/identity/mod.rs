@@ -1,6 +1,5 @@
 //! Joining, leaving, and recoveries.
 
-pub(crate) mod admissions;
 mod electorate;
 mod farewell;
 pub(crate) mod leaving;

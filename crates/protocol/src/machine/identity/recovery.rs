@@ -20,13 +20,6 @@ impl Machine {
     /// Answers a request of a recovery, or says which group must.
     pub(crate) fn recover(&mut self, request: RecoveryRequest) -> Result<Sequel, Outcome> {
         Ok(match request {
-            RecoveryRequest::KeepRoster(_) | RecoveryRequest::Begin(_)
-                if self.env.roster.electorate().is_none() =>
-            {
-                return Err(invalid(
-                    "no loss can be accepted before `rightlink upgrade finalize`. Use `rightlink fork`",
-                ));
-            }
             RecoveryRequest::Fork(request) => self.obey_fork(request)?,
             RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
             RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),

@@ -152,8 +152,7 @@ impl Machine {
     /// Has both machines stand aside if the sender is a rival, and returns whether it is.
     pub(crate) fn check_for_rival(&mut self, from: MachineId, start: Start, theirs: &Descent) -> bool {
         let roster = &self.env.roster;
-        let is_rival = roster.has_forked_from(theirs.edition, &theirs.ancestry)
-            || roster.has_other_recovery(theirs.edition, &theirs.lineage);
+        let is_rival = roster.has_forked_from(theirs.edition, &theirs.ancestry);
         if is_rival {
             self.stand_aside_with(from, start);
         }

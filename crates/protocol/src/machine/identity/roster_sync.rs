@@ -230,8 +230,7 @@ impl Machine {
 
     /// Whether only an operator may be able to end the restart check, so that one must be heard before it has passed.
     pub fn awaits_operator(&self) -> bool {
-        let check = &self.env.identity.roster_check;
-        self.obeys_fork() || (self.env.roster.electorate().is_none() && check.in_format_7.applies())
+        self.obeys_fork()
     }
 
     /// Whether the machine has passed its restart check. It takes no particular group to do so.
@@ -249,7 +248,6 @@ impl Machine {
         if roster.edition <= own.edition
             || roster.format() < own.format()
             || !own.may_follow(&roster)
-            || own.has_other_recovery(roster.edition, roster.lineage())
             || own.has_forked_from(roster.edition, roster.ancestry())
         {
             return;
@@ -294,27 +292,21 @@ impl Machine {
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let format = env.format();
         let last_departure = env.roster.last_departure();
-        let newest_machine = env.roster.machines.keys().next_back().copied();
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
         let halts_any = self.replicas.active().any(is_gone);
         let removes_machine = env.roster.last_departure() != last_departure;
-        // One disk is enough for a restart of the whole cluster to hear of a newcomer, so only the roster's members log it.
-        let admits_machine = env.roster.machines.keys().next_back().copied() > newest_machine
-            && env.roster.members_of(env.roster.home()).contains(&env.me);
         if history(&env.roster) != before
             || env.format() != format
             || halts_any
             || env.roster.settings.revoked != revoked
             || removes_machine
-            || admits_machine
         {
             // No restart may find a replica of a successor beside a roster from before its recovery. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
-            // roster's group goes by the revoked names on its disk. In format 7, a restart of all waits for every machine
-            // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.
+            // roster's group goes by the revoked names on its disk. Nor may it wait for a machine that has erased itself.
             let batch = env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             if removes_machine {
                 env.identity.removal_logged_in = batch;

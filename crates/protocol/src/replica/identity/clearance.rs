@@ -16,8 +16,7 @@ use crate::replica::Replica;
 impl Replica {
     /// Clears the replica if it can be.
     pub(crate) fn poll_clearance(&mut self, env: &mut Env) {
-        // In format 7 a mate may be of a release that says that it takes part before it does.
-        if self.is_cleared(env) || env.roster.electorate().is_none() {
+        if self.is_cleared(env) {
             return;
         }
         // Only heartbeats that are meant for this start and have the group's incarnation digest are kept.
