@@ -79,6 +79,18 @@ pub enum Pledge {
     Recovery(RecoveryNumber),
     /// The computer's id as an elector, and the latest epoch.
     Elector { id: ElectorId, epoch: Epoch },
+    /// The same, from a computer that is no [suspect](crate::roster::Standing). Only a mark is believed in that. Needs format 10.
+    SoundElector { id: ElectorId, epoch: Epoch },
+}
+
+impl Pledge {
+    /// The same pledge, which does not say that the computer is sound.
+    fn without_proof(self) -> Pledge {
+        match self {
+            Pledge::SoundElector { id, epoch } => Pledge::Elector { id, epoch },
+            other => other,
+        }
+    }
 }
 
 /// How far the last disk that may have promised anything in one group had got.
@@ -125,6 +137,7 @@ impl Mark {
     /// The same mark, which can still show that a disk has gone back, but speaks for none.
     pub fn without_proofs(mut self) -> Mark {
         (self.proven, self.provisional, self.watermarked) = Default::default();
+        self.pledge = self.pledge.without_proof();
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
             *earlier = earlier.without_proof();
         }
@@ -133,6 +146,7 @@ impl Mark {
 
     /// The same mark, with each group that it speaks for listed only as watermarked.
     pub fn into_watermarked(mut self) -> Mark {
+        self.pledge = self.pledge.without_proof();
         self.watermarked.append(&mut self.proven);
         self.watermarked.append(&mut self.provisional);
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {

@@ -51,6 +51,8 @@ pub struct Env {
     pub congested: Vec<MachineId>,
     pub rng: fastrand::Rng,
     pub roster: Arc<Roster>,
+    /// See [`Env::directory_format`].
+    pub sealed: Format,
     pub limits: Limits,
     pub clock: Clock,
     /// By this machine's own clock, which is never trusted alone.
@@ -157,6 +159,11 @@ impl Env {
     /// The machine that was taken for the group's leader has not answered.
     pub fn doubt(&mut self, group: GroupId) {
         self.leader_cache.doubt(group, self.now);
+    }
+
+    /// Returns the format that the machine's directory and greetings must state. No peer that it hears has an earlier release.
+    pub fn directory_format(&self) -> Format {
+        self.sealed.max(self.format())
     }
 
     /// Has the failure detector watch a machine for which something is waiting.

@@ -233,11 +233,11 @@ impl Stage {
         Ok(())
     }
 
-    /// `revoke thief` revokes a name, and sees whether a write quorum stores that.
+    /// `revoke thief` revokes a name, and sees whether a quorum stores that.
     fn revoke(&mut self, line: &mut Line<'_>) -> Result<String> {
         let leader = self.world.leader_of(self.world.roster().home());
         let leader = leader.ok_or_else(|| Flop::Unmet("the roster has no leader".into()))?;
-        Ok(if self.world.revoke(line.word()?, leader)? { "stored" } else { "no write quorum" }.into())
+        Ok(if self.world.revoke(line.word()?, leader)? { "stored" } else { "not stored" }.into())
     }
 
     fn renew_holds(&mut self) {

@@ -17,7 +17,7 @@ pub enum Broken {
     /// A machine asked its disk for something that the contract forbids.
     Storage,
     OneLeaderATerm,
-    /// A machine passed its restart check without a recovery, a revocation or an electorate that a write quorum had synced.
+    /// A machine passed its restart check without a recovery, a revocation or an electorate that a quorum had synced.
     RestartCheck,
     /// Two replicas of a group are in one node.
     Placement,

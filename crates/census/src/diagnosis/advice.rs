@@ -10,7 +10,7 @@ use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses, fork, partition, receipts, remains, some_ranges};
+use super::{LostLeaves, addresses, fork, partition, quorum, receipts, remains, some_ranges};
 use crate::words::list;
 use crate::{Census, Group, Presence};
 
@@ -60,6 +60,7 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     }
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
+    vouchable.extend(quorum::awaiting_word(census));
     // With too few electors up for a restart, no group would serve after the word either.
     if fork::reason(census, false).is_some() {
         vouchable.retain(|&machine| !census.lacks_roster_proof(machine));

@@ -1,26 +1,35 @@
 //! What depends on a quorum of the machines: restarts, and changes of the electorate.
 
-use rightlink_protocol::roster::{Quorum, Shortfall};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::roster::{Quorum, Shortfall, Standing};
 
 use super::addresses;
 use crate::Census;
 
 /// Returns how far the electors that answer are from this quorum.
 fn shortfall(census: &Census, quorum: Quorum) -> Option<Shortfall> {
-    let answers = |machine, id| census.status(machine).is_some_and(|status| status.ext.elector == Some(id));
-    census.roster.electorate()?.shortfall(quorum, answers)
+    census.roster.shortfall(quorum, |machine, id| {
+        census.status(machine).map_or(Standing::Absent, |status| status.standing_as(id))
+    })
+}
+
+/// Returns the machines that have rebooted, if only an operator's word for them can make a quorum of the electors that answer.
+pub(super) fn awaiting_word(census: &Census) -> Vec<MachineId> {
+    let lacks_word = shortfall(census, Quorum::Read).is_some_and(|shortfall| shortfall.has_majority());
+    let suspects = census.up().filter(|status| status.awaits_word_as_elector());
+    suspects.filter(|_| lacks_word).map(|status| status.machine).collect()
 }
 
 /// Reports the machines that have restarted and cannot pass their check, or that a restart would end like that.
 pub(super) fn restarts(census: &Census) -> Option<String> {
-    census.roster.electorate()?;
     let waiting = census.up().filter(|status| status.lacks_roster_proof).map(|status| status.machine);
     let waiting = Vec::from_iter(waiting.filter(|&machine| !super::upgrade::is_left_behind(census, machine)));
     let cause = shortfall(census, Quorum::Read).map(|shortfall| {
         format!(
-            "A restart needs {} of the {} machines, each with its own watermark, and only {} can answer (missing: {}).",
+            "A restart needs {} of the {} machines, each with its own watermark, {}and only {} can answer (missing: {}).",
             shortfall.needed,
             shortfall.electors,
+            if shortfall.has_majority() { "since some have rebooted, " } else { "" },
             shortfall.found,
             shortfall.name_missing(&census.roster)
         )
@@ -46,6 +55,9 @@ pub fn held_up_electorate(census: &Census) -> Option<String> {
     let missing = shortfall(census, Quorum::Write).filter(|_| is_changing)?.name_missing(&census.roster);
     let remedy = match shortfall(census, Quorum::Read) {
         None => "Start or drain them, or no loss can be accepted and no revocation confirmed.",
+        Some(shortfall) if shortfall.has_majority() => {
+            "Start them, or run the `vouch` that `rightlink status` prints."
+        }
         Some(_) => "Start them. If most are gone for good, only `rightlink fork` can do without them.",
     };
     Some(format!(

@@ -164,8 +164,10 @@ fn a_command_that_was_run_for_one_machine_of_two_is_given_again_for_the_other() 
 fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
     let text = diagnose([PROVEN, awaiting_third(true), None], false);
     assert!(
-        text.contains("may lose writes")
-            && text.contains("`rightlink fork m1:1 m2:1 --cluster-id 0000000000000001 --yes`"),
+        text.contains("acknowledged writes may be gone")
+            && text.contains(
+                "`rightlink vouch --accept-loss 1 m1:1 m2:1 --stopped m3:1 --cluster-id 0000000000000001`"
+            ),
         "{text}"
     );
 }
@@ -294,7 +296,7 @@ fn survivors_without_a_quorum_are_told_to_fork_and_a_lone_one_to_add_spares() {
     assert!(alone.contains("`rightlink fork m1:1 --cluster-id 0000000000000001 --yes`"), "{alone}");
     assert!(alone.contains("two spares") && !alone.contains("--accept-loss"), "{alone}");
     let pair = diagnose([PROVEN, awaiting_third(true), None], false);
-    assert!(pair.contains("`rightlink fork m1:1 m2:1 ") && !pair.contains("spares"), "{pair}");
+    assert!(pair.contains("--accept-loss") && !pair.contains("fork"), "{pair}");
 }
 
 #[test]

@@ -143,7 +143,9 @@ pub(super) fn identify(address: &str, machine: MachineId, census: &Census) -> Re
 
 fn reason_not_to_vouch(status: &MachineStatus) -> Option<&'static str> {
     let unproven = || status.replicas.iter().filter(|replica| replica.proof != ProofStatus::Proven);
-    if unproven().next().is_none() {
+    if status.awaits_word_as_elector() {
+        None
+    } else if unproven().next().is_none() {
         Some("is proven already, and needs nobody's word")
     } else if unproven().all(|replica| replica.is_forgetful) {
         Some("is known to have lost data, which no word can cover")

@@ -66,7 +66,7 @@ pub enum AdminRequest {
     /// Suspends one kind of background work on this machine for so long. Zero resumes it.
     Hold(Chore, Duration),
     /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups. It does not
-    /// cover a replica that knows better. It is also the word that the machine has missed no recovery.
+    /// cover a replica that knows better. It also makes a suspect count as a sound elector.
     Vouch,
     /// One step of a recovery from a lost majority.
     Recover(RecoveryRequest),
@@ -103,7 +103,7 @@ pub enum AdminRequest {
     Callers,
     /// The clusters for which a waiting machine holds a [draft](AdminRequest::Draft), of those that it may still enter.
     Drafts,
-    /// Done once a write quorum of the electorate has synced this epoch of the roster, or a later one of its era. Until then
+    /// Done once a quorum of the electorate has stored this epoch of the roster, or a later one of its era. Until then
     /// it fails as busy, and must be repeated. Any machine will do.
     AwaitQuorum(Epoch),
     /// One step of an upgrade.

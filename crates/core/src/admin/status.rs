@@ -10,7 +10,7 @@ use super::traffic::Traffic;
 use super::{Counters, Coverage, Ending, Position};
 use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
-use crate::roster::{ElectorId, RecoveryNumber, is_roster_group};
+use crate::roster::{ElectorId, RecoveryNumber, Standing, is_roster_group};
 use crate::storage::{FileTrouble, WatermarkPlace};
 use crate::{Condition, Index, MachineId, Start, Symptom, Term, TimeOfDay};
 
@@ -77,6 +77,8 @@ extension! {
         20 => pub elector: Option<ElectorId>,
         /// Its computer does not count toward the quorum of a restart yet, so no other machine should be replaced.
         21 => pub awaits_enrolment: bool,
+        /// It is an elector that has rebooted, and is a [suspect](crate::roster::Standing). Needs format 10.
+        22 => pub is_suspect: bool,
         /// Where this start looked for its mark, if it found none.
         30 => pub missing_mark: Option<String>,
         /// Some of its clients' requests have been refused for overload in the last half minute.
@@ -85,6 +87,18 @@ extension! {
         59 => pub holds_moves: bool,
         /// It has yet to fetch and sync the audit trail since its start, so no other machine should be replaced.
         64 => pub awaits_trail: bool,
+    }
+}
+
+impl MachineStatus {
+    /// Whether it cannot pass its restart check, and an operator's word would make it count for more in a quorum.
+    pub fn awaits_word_as_elector(&self) -> bool {
+        self.ext.is_suspect && self.ext.elector.is_some() && self.lacks_roster_proof
+    }
+
+    /// Returns what its answer is worth for the elector with this id.
+    pub fn standing_as(&self, id: ElectorId) -> Standing {
+        if self.ext.elector == Some(id) { Standing::of_answer(self.ext.is_suspect) } else { Standing::Absent }
     }
 }
 

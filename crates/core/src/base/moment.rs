@@ -138,7 +138,7 @@ pub enum Moment {
 
     /// The roster's leader has found that the old list of electors may be dropped.
     ElectorateChanged,
-    /// A machine that has restarted is told of a read quorum by another.
+    /// A machine that has restarted is told of a quorum by another.
     RoundShared,
     /// A replica takes part before its machine has passed its restart check, since every other voter does.
     ClearedByVoters,

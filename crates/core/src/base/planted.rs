@@ -116,7 +116,7 @@ mod switch {
         ForkVouchesForLostDisk,
         ForkMergesHistories,
         HalfIsReadQuorum,
-        MajorityIsWriteQuorum,
+        SuspectsCountInFull,
         QuorumOfOldListOnly,
         QuorumOfNewListOnly,
         ElectorateChangesAtOnce,

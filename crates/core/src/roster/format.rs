@@ -37,6 +37,9 @@ impl Roster {
             // In format 8 an index could lose entries unnoticed.
             self.rebuild_parcel_index(self.parcel_index());
         }
+        if format >= Format::V10 {
+            self.forget_laggards();
+        }
         if self.electorate().is_none() {
             self.appoint_all();
         }

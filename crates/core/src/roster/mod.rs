@@ -60,7 +60,7 @@ use self::holds::Holds;
 pub use self::holds::{Hold, Place};
 pub(crate) use self::identity::ancestry::Ancestry;
 pub use self::identity::electorate::ElectorateChange;
-pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall};
+pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall, Standing};
 use self::identity::endings::Endings;
 pub use self::identity::era::{STASH_NUMBERS, SpentGroups, is_roster_group, is_stash};
 pub use self::identity::findings::{Finding, Ranges, Survivors};

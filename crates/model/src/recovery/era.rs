@@ -2,7 +2,7 @@
 //!
 //! A machine takes any roster with a higher edition than its own, from a run or from another machine, at any time.
 //! Each run reaches some of the machines, and may be abandoned at any step. The one assumption is that any two runs
-//! reach a machine in common. The protocol sees to that, since each run needs a write quorum.
+//! reach a machine in common. The protocol sees to that, since each run needs a quorum.
 
 use std::collections::BTreeSet;
 

@@ -131,8 +131,6 @@ pub struct Machine {
     /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
     guards_set_aside: bool,
     file_trouble: FileTrouble,
-    /// See [`Machine::directory_format`].
-    sealed: Format,
 }
 
 impl Machine {
@@ -154,6 +152,7 @@ impl Machine {
             congested: Vec::new(),
             rng: fastrand::Rng::with_seed(start.0),
             roster: Arc::new(roster),
+            sealed,
             limits,
             clock: Clock::new(now, clock, uptime),
             time_of_day: TimeOfDay::default(),
@@ -231,7 +230,6 @@ impl Machine {
             beat: Ticker::new(now),
             guards_set_aside,
             file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
-            sealed,
             env,
         }
     }

@@ -16,6 +16,7 @@ use crate::admin::{
 use crate::base::codec;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
+use crate::cluster::identity::elector::Elector;
 use crate::cluster::leader_cache::Target;
 use crate::message::Message;
 use crate::message::query::{Ask, Origin, Query, Question};
@@ -257,6 +258,7 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
+                Elector::end_suspicion(&mut self.env);
                 done
             }
             AdminRequest::VouchForRoster => return Err(invalid("no word stands in for the restart check")),
@@ -358,6 +360,7 @@ impl Machine {
                 is_leaving: self.is_leaving(),
                 holds_moves: self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
+                is_suspect: self.is_suspect_elector(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),

@@ -416,7 +416,8 @@ impl Replicas {
         };
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.watermarked = groups(Replica::has_only_watermark);
-            batch.mark.pledge = env.identity.elector.pledge(batch.seq, &env.roster);
+            let directory = env.directory_format();
+            batch.mark.pledge = env.identity.elector.pledge(batch.seq, &env.roster, directory);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

@@ -24,12 +24,15 @@ impl Machine {
     /// Returns the format that the machine's directory and greetings must state. If a poll finds it higher than they do,
     /// the driver makes the change durable, and ends the links to peers, before it carries out any effect of that poll.
     pub fn directory_format(&self) -> Format {
-        self.sealed.max(self.env.format())
+        self.env.directory_format()
     }
 
     /// Takes the format that the directory had at the start, or that of a peer whose envelopes the machine is given.
     pub fn handle_format(&mut self, format: Format) {
-        self.sealed = self.sealed.max(format);
+        if format > self.directory_format() {
+            self.env.identity.rounds.forget_answers();
+        }
+        self.env.sealed = self.env.sealed.max(format);
     }
 
     pub(super) fn upgrade(&mut self, request: UpgradeRequest) -> Result<Sequel, Outcome> {

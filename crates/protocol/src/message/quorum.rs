@@ -11,9 +11,11 @@ pub enum QuorumMessage {
     /// Asks an elector what it has synced.
     Poll(RoundId),
     Answer(ElectorAnswer),
-    /// Asks a collector for a read quorum, on behalf of this start of the sender.
+    /// Asks a collector for a quorum, on behalf of this start of the sender.
     Ask(Start),
     Verdict(Verdict),
+    /// The answer of a [suspect](crate::roster::Standing). Its directory must have format 10.
+    AnswerOfSuspect(ElectorAnswer),
 }
 
 /// Names one round of one process. An answer that repeats it was given after the round began.
@@ -41,6 +43,6 @@ pub struct Verdict {
     /// The edition and the epoch of the collector's roster.
     pub(crate) edition: u64,
     pub(crate) epoch: Epoch,
-    /// `None` if a read quorum has answered since the question arrived, and has no newer roster.
+    /// `None` if a quorum has answered since the question arrived, and has no newer roster.
     pub(crate) shortfall: Option<Shortfall>,
 }

@@ -11,7 +11,7 @@ use super::link::{Attempt, Link};
 use super::{Options, Progress, Waivers};
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, Position, ProofStatus, ReplicaStatus};
 use crate::base::planted::planted;
-use crate::roster::{Quorum, Roster, Stage, Survivors, is_roster_group};
+use crate::roster::{Quorum, Roster, Stage, Standing, Survivors, is_roster_group};
 use crate::{MachineId, Start};
 
 /// How long a group that was not named is given to elect a leader, and a machine that was named to answer.
@@ -278,11 +278,17 @@ impl View {
     /// Fails unless the machines that answer could record a recovery.
     fn check_quorum(&self) -> Attempt<()> {
         let elector = |machine| self.answering.get(&machine).and_then(|status| status.ext.elector);
-        match self.roster.reason_to_fork(Quorum::Write, elector) {
-            Some(reason) if !planted!(RecoveryWithoutQuorum) => Err(format!(
+        let standing = |machine, id| {
+            self.answering.get(&machine).map_or(Standing::Absent, |status| status.standing_as(id))
+        };
+        match (self.roster.reason_to_fork(Quorum::Write, elector), self.roster.shortfall(Quorum::Write, standing)) {
+            _ if planted!(RecoveryWithoutQuorum) => Ok(()),
+            (Some(reason), _) => Err(format!(
                 "{reason}. `rightlink fork` can make a new cluster of the survivors, and `rightlink status` gives the steps"
             )),
-            _ => Ok(()),
+            (None, Some(_)) => Err("only a bare majority of the machines is up, and some of them have rebooted. Start one more, \
+                                    or first run the other `vouch` that `rightlink status` prints".into()),
+            (None, None) => Ok(()),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Rule 11: no machine passes its restart check without what a write quorum has synced, however the electorate changes.
+//! Rule 11: no machine passes its restart check without what a quorum has synced, however the electorate changes.
 //!
 //! Revocations stand in for recoveries, since both begin an epoch and revocations are cheap. The world judges each restart.
 

@@ -1,13 +1,13 @@
 //! What the simulator knows of the electorate, from the watermarks of all its computers.
 //!
-//! It checks the promise of the restart check in every run. An epoch is *established* once a write quorum has pledged it, or a
-//! machine has said so. A process that starts after that must not pass its check with a roster that lacks the epoch.
+//! It checks the promise of the restart check in every run. An epoch is *established* once a quorum of suspects would have pledged it, or
+//! a machine has said that it is stored. A process that starts after that must not pass its check with a roster that lacks the epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminRequest, Setting};
-use rightlink_protocol::roster::{ElectorId, Electors, Epoch, Roster};
+use rightlink_protocol::roster::{ElectorId, Electors, Epoch, Quorum, Roster, Standing};
 use rightlink_protocol::storage::{Mark, Pledge, WatermarkPlace};
 use rightlink_protocol::{ClusterId, MachineId, Start};
 
@@ -30,7 +30,7 @@ pub struct EpochWatch {
 
 fn pledge_of(mark: &Mark) -> Option<(ElectorId, Epoch)> {
     match mark.pledge {
-        Pledge::Elector { id, epoch } => Some((id, epoch)),
+        Pledge::Elector { id, epoch } | Pledge::SoundElector { id, epoch } => Some((id, epoch)),
         Pledge::Unknown | Pledge::Recovery(_) => None,
     }
 }
@@ -44,7 +44,7 @@ fn lists(roster: &Roster, machine: MachineId, id: ElectorId) -> impl Iterator<It
 }
 
 impl World {
-    /// Revokes a name through this machine, as `rightlink cert revoke` does. Returns whether a write quorum has synced that.
+    /// Revokes a name through this machine, as `rightlink cert revoke` does. Returns whether a quorum has stored that.
     pub fn revoke(&mut self, name: &str, through: MachineId) -> Result<bool, Violation> {
         self.tell(through, &AdminRequest::Set(Setting::Revoke(name.into())));
         let deadline = self.now + QUORUM_PATIENCE;
@@ -99,10 +99,12 @@ impl World {
 
     fn look_at_pledges(&mut self) {
         let roster = self.roster();
-        let Some(electorate) = roster.electorate() else { return };
         let pledge = |machine| pledge_of(self.hosts.get(&machine)?.disk.watermark.as_ref()?.mark.as_ref()?);
-        let is_synced =
-            electorate.has_write_quorum(|machine, id| pledge(machine) == Some((id, roster.epoch())));
+        // Any of them may have gone back before.
+        let standing = |machine, id| {
+            if pledge(machine) == Some((id, roster.epoch())) { Standing::Suspect } else { Standing::Absent }
+        };
+        let is_synced = roster.shortfall(Quorum::Write, standing).is_none();
         let is_newest =
             self.epochs.established.is_none_or(|(of, epoch)| of != roster.cluster || roster.has_epoch(epoch));
         let established = (is_synced && is_newest).then(|| (roster.cluster, roster.epoch()));
@@ -133,12 +135,26 @@ impl World {
     /// Whether faults have taken the watermarks of half the electors or more. Only `fork` can mend that.
     pub fn has_lost_electorate(&self) -> bool {
         let is_intact = |machine, id| self.is_intact(machine, id);
-        self.roster().electorate().is_some_and(|electorate| !electorate.has_read_quorum(is_intact))
+        self.roster()
+            .electorate()
+            .is_some_and(|electorate| electorate.shortfall_of_majority(is_intact).is_some())
     }
 
     /// Whether that has happened, and some machine has restarted since and cannot pass its restart check.
     pub(crate) fn refuses_for_lost_electorate(&self) -> bool {
         self.has_lost_electorate() && self.running().any(|(_, machine)| !machine.has_compared_rosters())
+    }
+
+    /// Returns the machines that wait for a word because they have rebooted, and faults have left only a bare majority of the electors.
+    pub(super) fn suspects_beside_lost_electors(&self) -> Vec<MachineId> {
+        let standing =
+            |machine, id| if self.is_intact(machine, id) { Standing::Suspect } else { Standing::Absent };
+        let is_bare =
+            self.roster().shortfall(Quorum::Read, standing).is_some_and(|shortfall| shortfall.has_majority());
+        self.running()
+            .filter(|(_, machine)| is_bare && machine.status().awaits_word_as_elector())
+            .map(|(id, _)| id)
+            .collect()
     }
 
     fn is_intact(&self, machine: MachineId, id: ElectorId) -> bool {

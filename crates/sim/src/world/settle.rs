@@ -104,7 +104,10 @@ impl World {
         };
         let machines: BTreeSet<_> =
             self.statuses().into_iter().filter(needs_word).map(|(id, _)| id).collect();
-        machines.into_iter().for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
+        machines
+            .into_iter()
+            .chain(self.suspects_beside_lost_electors())
+            .for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
     }
 
     /// Saves a stash that `status` lists, if a group has leapt past its machine or a recovery has rebuilt some of its keys.

@@ -1,21 +1,21 @@
 //! The electorate: the computers whose quorums record a recovery or a revocation, and allow a restart.
 //!
+//! A quorum is a majority. But an elector that has rebooted is a *suspect*, since it may have been rolled back, and a quorum that
+//! counts a suspect must share two electors with every majority. So any quorum knows what a majority has synced, even after one
+//! rollback.
+//!
 //! | Electors | 3 | 4 | 5 | 6 | 9 | 300 |
 //! |---|---|---|---|---|---|---|
-//! | Read quorum | 2 | 3 | 3 | 4 | 5 | 151 |
-//! | Write quorum | 3 | 3 | 4 | 4 | 6 | 151 |
+//! | Quorum | 2 | 3 | 3 | 4 | 5 | 151 |
+//! | With a suspect | 3 | 3 | 4 | 4 | 6 | 151 |
 //!
-//! The two overlap in at least two electors, so a read quorum knows what a write quorum has synced even if one disk has been
-//! rolled back. An elector is a machine together with the [`ElectorId`] in its watermark. So a bare computer at an old
-//! address is a new elector, and does not count until it has been enrolled.
+//! An elector is a machine together with the [`ElectorId`] in its watermark. So a bare computer at an old address is a new
+//! elector, and does not count until it has been enrolled.
 //!
 //! The list changes by joint consensus. The roster first holds both lists, and every quorum is then needed in both. It drops
-//! the old list once a majority of that list has synced the joint edition, so nothing can be recorded in the old list alone.
-//!
-//! In a list of odd length, a bare majority is one short of a write quorum. The other electors are then *laggards*: with one
-//! machine that was rolled back, they could gather a read quorum of the old list without hearing of the new one. So there is no
-//! write quorum until one of them has caught up. Restarts do not wait for that, since they can have missed nothing.
-//! One that is drained or replaced is no longer waited for, since its groups have gone on without it. But it excuses no other.
+//! the old list once the joint edition is stored, so nothing can be recorded in the old list alone.
+
+mod laggards;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,11 +35,24 @@ pub struct ElectorId(pub Start);
 /// One list of electors.
 pub type Electors = BTreeMap<MachineId, ElectorId>;
 
-/// The two sizes of quorum.
+/// What a quorum is wanted for. The two differ only in [format 9](laggards).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quorum {
+    /// It says that a machine has missed nothing.
     Read,
+    /// It stores a change.
     Write,
+}
+
+/// What an elector's answer is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It has not given the answer that is wanted.
+    Absent,
+    /// Its computer has rebooted, and since then has neither passed its restart check nor been vouched for.
+    Suspect,
+    /// It has forgotten no change that was stored.
+    Sound,
 }
 
 /// Identifies a version of all that a machine must not miss: the recoveries, the electorate and the revoked names.
@@ -60,7 +73,7 @@ pub struct Electorate {
     next: Option<Electors>,
     /// The computers that wait to be taken into the next change.
     candidates: Electors,
-    /// The laggards of each earlier list that has some. All of them are in `electors`.
+    /// In format 9, the [laggards] of each earlier list that has some. All of them are in `electors`.
     laggards: Vec<Electors>,
     /// The edition of the roster's [`Epoch`].
     changed_in: u64,
@@ -73,9 +86,9 @@ pub enum ElectorateChange {
     Enrol { machine: MachineId, id: ElectorId, replaces: Option<ElectorId> },
     /// From the roster's leader: begins a change, or gives the one that is under way a new list.
     Begin,
-    /// From the roster's leader: enough electors have synced this joint epoch. It names the laggards, if there are any.
+    /// From the roster's leader: enough electors have synced this joint epoch. In format 9 it names the laggards.
     Complete(Epoch, Electors),
-    /// From the roster's leader: this laggard has synced this epoch.
+    /// From the roster's leader, in format 9: this laggard has synced this epoch.
     CaughtUp(Epoch, MachineId),
 }
 
@@ -89,23 +102,33 @@ pub struct Shortfall {
     pub missing: Vec<MachineId>,
 }
 
-impl Quorum {
-    /// Returns the size of this quorum among so many electors.
-    pub fn of(self, electors: usize) -> usize {
-        match self {
-            Quorum::Read if planted!(HalfIsReadQuorum) => electors.div_ceil(2),
-            Quorum::Write if planted!(MajorityIsWriteQuorum) => electors / 2 + 1,
-            Quorum::Read => electors / 2 + 1,
-            Quorum::Write => (electors.div_ceil(2) + 1).min(electors),
-        }
+impl Standing {
+    /// Returns the standing of an elector that has answered.
+    pub fn of_answer(is_suspect: bool) -> Standing {
+        if is_suspect { Standing::Suspect } else { Standing::Sound }
     }
+}
 
-    fn shortfall(self, list: &Electors, counts: impl Fn(MachineId, ElectorId) -> bool) -> Option<Shortfall> {
-        let missing =
-            list.iter().filter(|&(&machine, &id)| !counts(machine, id)).map(|(&machine, _)| machine);
-        Some(Shortfall::new(list.len(), self.of(list.len()), missing.collect()))
-            .filter(|it| it.found < it.needed)
+fn majority_of(electors: usize) -> usize {
+    if planted!(HalfIsReadQuorum) { electors.div_ceil(2) } else { electors / 2 + 1 }
+}
+
+/// Returns the least number of electors that share two with every majority, or else all of them.
+fn overlapping_twice(electors: usize) -> usize {
+    if planted!(SuspectsCountInFull) {
+        return majority_of(electors);
     }
+    (majority_of(electors) + electors % 2).min(electors)
+}
+
+/// Returns what is lacking, unless `needed` of the list count.
+fn shortfall_in(
+    list: &Electors,
+    needed: usize,
+    counts: impl Fn(MachineId, ElectorId) -> bool,
+) -> Option<Shortfall> {
+    let missing = list.iter().filter(|&(&machine, &id)| !counts(machine, id)).map(|(&machine, _)| machine);
+    Some(Shortfall::new(list.len(), needed, missing.collect())).filter(|it| it.found < it.needed)
 }
 
 impl Shortfall {
@@ -114,6 +137,11 @@ impl Shortfall {
         let found = electors - missing.len();
         missing.truncate(MACHINES_NAMED);
         Shortfall { found, needed, electors, missing }
+    }
+
+    /// Whether a majority has answered, so that an operator's word for its suspects would make it a quorum.
+    pub fn has_majority(&self) -> bool {
+        self.found >= majority_of(self.electors)
     }
 
     /// Lists the addresses of the missing machines, for a message.
@@ -165,67 +193,31 @@ impl Electorate {
         self.next.is_some()
     }
 
-    /// Returns what is lacking in the first list of which those that count are no quorum.
-    pub fn shortfall(
-        &self,
-        quorum: Quorum,
-        counts: impl Fn(MachineId, ElectorId) -> bool,
-    ) -> Option<Shortfall> {
+    /// Returns what is lacking in a list of which those that count are no majority.
+    pub fn shortfall_of_majority(&self, counts: impl Fn(MachineId, ElectorId) -> bool) -> Option<Shortfall> {
+        self.lists_to_count().find_map(|list| shortfall_in(list, majority_of(list.len()), &counts))
+    }
+
+    /// Returns what is lacking in a list that has no quorum. One that has not even a majority comes first.
+    fn shortfall(&self, standing: impl Fn(MachineId, ElectorId) -> Standing) -> Option<Shortfall> {
+        let has_answered = |machine, id| standing(machine, id) >= Standing::Suspect;
+        let with_suspects = |list: &Electors| {
+            shortfall_in(list, majority_of(list.len()), |machine, id| {
+                standing(machine, id) == Standing::Sound
+            })?;
+            shortfall_in(list, overlapping_twice(list.len()), has_answered)
+        };
+        self.shortfall_of_majority(has_answered).or_else(|| self.lists_to_count().find_map(with_suspects))
+    }
+
+    fn lists_to_count(&self) -> impl Iterator<Item = &Electors> {
         let skipped = usize::from(self.is_joint() && planted!(QuorumOfNewListOnly));
-        let taken = if planted!(QuorumOfOldListOnly) { 1 } else { 2 };
-        let in_force =
-            self.lists().skip(skipped).take(taken).find_map(|list| quorum.shortfall(list, &counts));
-        in_force.or_else(|| {
-            let mut all = self.laggards.iter().filter(|_| quorum == Quorum::Write);
-            let laggards =
-                all.find(|laggards| !laggards.iter().any(|(&machine, &id)| counts(machine, id)))?;
-            let electors = 2 * laggards.len() + 1;
-            Some(Shortfall::new(electors, quorum.of(electors), laggards.keys().copied().collect()))
-        })
-    }
-
-    /// Whether those that count are a read quorum of every list.
-    pub fn has_read_quorum(&self, counts: impl Fn(MachineId, ElectorId) -> bool) -> bool {
-        self.shortfall(Quorum::Read, counts).is_none()
-    }
-
-    /// Whether those that count are a write quorum of every list.
-    pub fn has_write_quorum(&self, counts: impl Fn(MachineId, ElectorId) -> bool) -> bool {
-        self.shortfall(Quorum::Write, counts).is_none()
+        self.lists().skip(skipped).take(if planted!(QuorumOfOldListOnly) { 1 } else { 2 })
     }
 
     /// Returns the computer that is, or is about to be, this machine's elector.
     pub fn enrolled(&self, machine: MachineId) -> Option<ElectorId> {
         self.candidates.get(&machine).or(self.target().get(&machine)).copied()
-    }
-
-    /// Returns the [laggards](self) of all earlier lists.
-    pub fn laggards(&self) -> impl Iterator<Item = (MachineId, ElectorId)> {
-        self.laggards.iter().flatten().map(|(&machine, &id)| (machine, id))
-    }
-
-    /// Returns the laggards of the old list if that may be dropped, given the electors that have synced the joint epoch.
-    /// Until the caller `has_waited` it makes none, unless another computer has replaced one of them.
-    pub fn completion(
-        &self,
-        has_synced: impl Fn(MachineId, ElectorId) -> bool,
-        has_waited: bool,
-    ) -> Option<Electors> {
-        let next = self.next.as_ref()?;
-        let has_quorum = |quorum: Quorum, list| quorum.shortfall(list, &has_synced).is_none();
-        // Safety needs only the old list. But no later change could mend a new list that has no majority.
-        if !has_quorum(Quorum::Read, next) {
-            return None;
-        }
-        if has_quorum(Quorum::Write, &self.electors) || planted!(ElectorateChangesAtOnce) {
-            return Some(Electors::new());
-        }
-        let mut laggards = self.electors.clone();
-        laggards.retain(|&machine, &mut id| !has_synced(machine, id));
-        let is_replaced = |(machine, id)| next.get(machine).is_some_and(|new| new != id);
-        let is_due = has_waited || laggards.iter().any(is_replaced);
-        laggards.retain(|machine, id| next.get(machine) == Some(id));
-        (is_due && has_quorum(Quorum::Read, &self.electors)).then_some(laggards)
     }
 
     /// Leaves out the lists if they are the same in that edition, so that a delta of the roster stays small.
@@ -251,6 +243,27 @@ impl Roster {
     /// Returns the electorate, which a roster has from format 8 on.
     pub fn electorate(&self) -> Option<&Electorate> {
         self.ext.electorate.as_ref()
+    }
+
+    /// Returns what is lacking, unless electors of these standings are a quorum of every list.
+    pub fn shortfall(
+        &self,
+        quorum: Quorum,
+        standing: impl Fn(MachineId, ElectorId) -> Standing,
+    ) -> Option<Shortfall> {
+        let Some(electorate) = self.electorate() else {
+            // An empty disk begins with the roster that admitted its machine, which may be older than any electorate.
+            return Some(Shortfall::new(
+                self.machines.len(),
+                self.machines.len(),
+                self.machines.keys().copied().collect(),
+            ));
+        };
+        if quorum == Quorum::Write && self.format() < Format::V10 {
+            return electorate
+                .shortfall_of_write_in_format_9(|machine, id| standing(machine, id) >= Standing::Suspect);
+        }
+        electorate.shortfall(standing)
     }
 
     /// Returns the version of this roster's recoveries, electorate and revoked names.
@@ -344,17 +357,7 @@ impl Roster {
             }
             ElectorateChange::Complete(synced, laggards) => {
                 if let Some(next) = electorate.next.take_if(|_| synced == epoch) {
-                    if !laggards.is_empty() && !electorate.laggards.contains(&laggards) {
-                        electorate.laggards.push(laggards);
-                    }
-                    // One that has left may run again with its old list, so it excuses no other.
-                    for laggards in electorate.laggards.iter_mut().filter(|_| format >= Format::V9) {
-                        laggards.retain(|machine, id| next.get(machine) == Some(id));
-                    }
-                    // The wait ends if none is left, or a cluster of three could never replace a dead machine. In format 8
-                    // it ends as soon as one has left.
-                    let stays = |(machine, id): (&MachineId, &ElectorId)| next.get(machine) == Some(id);
-                    electorate.laggards.retain(|some| !some.is_empty() && some.iter().all(stays));
+                    electorate.note_laggards(laggards, &next, format);
                     electorate.electors = next;
                 }
             }
@@ -389,81 +392,39 @@ mod tests {
     use crate::base::codec::encoded_len;
     use crate::roster::{Applicant, Change, Settings};
 
-    fn applicant(n: u64) -> Applicant {
+    pub(super) fn applicant(n: u64) -> Applicant {
         Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) }
     }
 
-    fn cluster(machines: u64) -> Roster {
+    pub(super) fn cluster(machines: u64) -> Roster {
         Roster::found(ClusterId(1), Settings::default(), &Vec::from_iter((1..=machines).map(applicant)))
     }
 
-    fn apply(roster: &mut Roster, changes: impl IntoIterator<Item = ElectorateChange>) {
+    pub(super) fn apply(roster: &mut Roster, changes: impl IntoIterator<Item = ElectorateChange>) {
         roster.apply_all(changes.into_iter().map(Change::Electorate));
     }
 
-    fn replace(machine: u32, old: u64, new: u64) -> ElectorateChange {
+    pub(super) fn replace(machine: u32, old: u64, new: u64) -> ElectorateChange {
         let [old, new] = [old, new].map(|start| ElectorId(Start(start)));
         ElectorateChange::Enrol { machine: MachineId(machine), id: new, replaces: Some(old) }
     }
 
-    /// Completes the change if it can be, given the ids that have synced it, and says whether it did.
-    fn complete(roster: &mut Roster, synced: &[u64], has_waited: bool) -> bool {
-        let laggards = roster.electorate().unwrap().completion(|_, id| synced.contains(&id.0.0), has_waited);
-        apply(roster, laggards.map(|laggards| ElectorateChange::Complete(roster.epoch(), laggards)));
-        !roster.electorate().unwrap().is_joint()
-    }
-
-    /// With one machine that was rolled back, the three would be a read quorum of the old list (bug 322).
     #[test]
-    fn a_laggard_that_is_drained_or_replaced_does_not_excuse_the_others() {
-        let new = Some((MachineId(7), ElectorId(Start(17))));
-        for (was_laggard_before, replacement) in [(false, None), (true, None), (false, new), (true, new)] {
-            let mut roster = cluster(7);
-            if was_laggard_before {
-                apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
-                assert!(complete(&mut roster, &[1, 11, 2, 3, 4], true));
-                roster.apply_all([Change::Join(applicant(8))]);
-                roster.finish_change_of_electorate();
-            }
-            let electorate = roster.ext.electorate.as_mut().unwrap();
-            let next = electorate.next.insert(electorate.electors.clone());
-            next.remove(&MachineId(7));
-            next.extend(replacement);
-            assert!(complete(&mut roster, &[1, 11, 2, 3, 4, 8, 17], true));
-            let may_write =
-                |away: &[u64]| roster.electorate().unwrap().has_write_quorum(|_, id| !away.contains(&id.0.0));
-            assert_eq!([may_write(&[5, 6, 7]), may_write(&[6, 7])], [false, true]);
-        }
-    }
-
-    #[test]
-    fn laggards_hold_up_write_quorums_until_one_has_caught_up_and_never_a_restart() {
-        let mut roster = cluster(5);
-        apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
-        let joint = roster.epoch();
-        assert!(complete(&mut roster, &[1, 11, 2, 3], true));
-        roster.apply_all((6..=9).map(|n| Change::Join(applicant(n))));
-        roster.finish_change_of_electorate();
-        let quorums = |roster: &Roster, away: &[u32]| {
-            [Quorum::Read, Quorum::Write].map(|quorum| {
-                roster
-                    .electorate()
-                    .unwrap()
-                    .shortfall(quorum, |machine, _| !away.contains(&machine.0))
-                    .is_none()
+    fn a_quorum_is_a_majority_and_of_an_odd_number_one_more_if_it_counts_a_suspect() {
+        let least = |electors, suspects| {
+            let (roster, standing) =
+                (cluster(electors), |n| if n <= suspects { Standing::Suspect } else { Standing::Sound });
+            (1..).find(|&up| {
+                let standing = |machine: MachineId, _| {
+                    if machine.0 <= up { standing(machine.0) } else { Standing::Absent }
+                };
+                roster.shortfall(Quorum::Write, standing).is_none()
             })
         };
-        apply(&mut roster, [ElectorateChange::CaughtUp(joint, MachineId(5))]);
-        assert_eq!([quorums(&roster, &[4, 5]), quorums(&roster, &[4])], [[true, false], [true, true]]);
-        let caught_up = ElectorateChange::CaughtUp(roster.epoch(), MachineId(5));
-        apply(&mut roster, [caught_up]);
-        assert_eq!(quorums(&roster, &[4, 5]), [true, true]);
-    }
-
-    #[test]
-    fn a_read_quorum_and_a_write_quorum_share_two_electors() {
-        assert!((2..=1000).all(|n| Quorum::Read.of(n) + Quorum::Write.of(n) == n + 2));
-        assert_eq!([1, 3, 4, 5, 6, 9, 300].map(|n| Quorum::Write.of(n)), [1, 3, 3, 4, 4, 6, 151]);
+        let sizes = |suspects| [1, 2, 3, 4, 5, 6, 9, 300].map(|electors| least(electors, suspects).unwrap());
+        assert_eq!(sizes(0), [1, 2, 2, 3, 3, 4, 5, 151]);
+        assert_eq!(sizes(1), [1, 2, 3, 3, 4, 4, 6, 151]);
+        assert_eq!(sizes(300), sizes(1));
     }
 
     #[test]
@@ -483,24 +444,6 @@ mod tests {
             [replace(2, 2, 12), ElectorateChange::Begin, ElectorateChange::Complete(synced, Electors::new())],
         );
         assert!(roster.electorate().unwrap().is_joint());
-    }
-
-    #[test]
-    fn a_change_needs_a_majority_of_the_old_list_and_leaves_the_silent_that_stay_as_laggards() {
-        let mut roster = cluster(5);
-        apply(&mut roster, [replace(1, 1, 11), ElectorateChange::Begin]);
-        let laggards = |synced: &[u64], has_waited| {
-            let mut roster = roster.clone();
-            complete(&mut roster, synced, has_waited).then(|| {
-                Vec::from_iter(roster.electorate().unwrap().laggards().map(|(machine, _)| machine.0))
-            })
-        };
-        assert_eq!(laggards(&[2, 3, 4, 5], false), Some(vec![]));
-        assert_eq!(laggards(&[2, 3, 4], true), Some(vec![5]));
-        assert_eq!(laggards(&[11, 2, 3, 4], false), Some(vec![5]));
-        assert_eq!(laggards(&[11, 2, 3], true), None);
-        assert_eq!(laggards(&[1, 11, 2, 3], false), None);
-        assert_eq!(laggards(&[1, 11, 2, 3], true), Some(vec![4, 5]));
     }
 
     #[test]

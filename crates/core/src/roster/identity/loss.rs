@@ -15,7 +15,9 @@ use super::era::{Blocks, EraEnd};
 use super::origin;
 use super::remains::Remains;
 use crate::base::extension::extension;
-use crate::roster::{ElectorId, Quorum, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
+use crate::roster::{
+    ElectorId, Quorum, Ranges, Roster, Stage, Standing, Survivors, growth, is_roster_group, repair,
+};
 use crate::{MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
@@ -211,7 +213,10 @@ impl Roster {
         if self.is_unfinished_fork() {
             return Some("a fork has begun and not ended".into());
         }
-        let shortfall = self.electorate()?.shortfall(quorum, |machine, id| elector(machine) == Some(id))?;
+        // An operator's word can make every suspect sound.
+        let standing =
+            |machine, id| if elector(machine) == Some(id) { Standing::Sound } else { Standing::Absent };
+        let shortfall = self.shortfall(quorum, standing)?;
         Some(format!(
             "{} needs {} of the {} machines, each with its watermark, and has {} (missing: {})",
             if quorum == Quorum::Write { "accepting a loss" } else { "a restart" },

@@ -87,7 +87,7 @@ impl Roster {
         read.iter().all(|(group, position)| salvaged(group).is_some_and(|noted| noted <= *position))
     }
 
-    /// Whether a write quorum is known to have synced the removal of every lost group. A run notes its salvage only after that.
+    /// Whether a quorum is known to have synced the removal of every lost group. A run notes its salvage only after that.
     pub fn has_recorded_losses(&self) -> bool {
         self.recovery().is_none_or(|recovery| {
             !self.is_claim()

@@ -1,7 +1,7 @@
 //! The requests that this machine's leaders have refused because their clients had seen more than the group.
 //!
 //! A client can lie, so an alarm is only reported, and changes nothing that the machine does for any other client.
-//! A recovery that it names is looked for among the electors, and is reported only while no read quorum says that there was none.
+//! A recovery that it names is looked for among the electors, and is reported only while no quorum says that there was none.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Alarms {
         self.wants_roster = true;
     }
 
-    /// Ends the inquiry if a read quorum has no newer roster than this machine. A write quorum has synced every recovery.
+    /// Ends the inquiry if a quorum has no newer roster than this machine. A quorum has stored every recovery.
     pub fn handle_verdict(&mut self, verdict: &Verdict, now: Time) {
         let denied = self.missed_recovery.take_if(|missed| {
             verdict.shortfall.is_none() && missed.inquiry.is_some_and(|(_, nonce)| nonce == verdict.asker)

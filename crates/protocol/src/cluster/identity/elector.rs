@@ -2,12 +2,17 @@
 //!
 //! Both are kept in the [`Pledge`] of its mark and watermark, and so outlive the loss of its data disk. The computer answers
 //! for a quorum only while its roster has the pledged epoch. One that finds no pledge has an id that no list names.
+//!
+//! A watermark can go back together with the disk, but that takes a reboot, which no mark outlives. So a start is a
+//! [suspect](crate::roster::Standing) unless its mark says otherwise.
 
-use crate::Start;
 use crate::base::ids::MachineId;
 use crate::base::planted::planted;
+use crate::env::Env;
+use crate::persist::LogRecord;
 use crate::roster::{ElectorId, Epoch, Roster};
 use crate::storage::{LogSeq, Pledge};
+use crate::{Format, Start};
 
 /// See the [module](self).
 pub struct Elector {
@@ -18,13 +23,14 @@ pub struct Elector {
     pledged_in: Option<LogSeq>,
     /// The latest epoch that this start has synced to its log and its watermark.
     synced: Option<Epoch>,
+    is_suspect: bool,
 }
 
 impl Elector {
     /// Goes on from the pledge that this start has found.
     pub fn new(found: Pledge, (me, start): (MachineId, Start), roster: &Roster) -> Elector {
         let (id, pledged) = match found {
-            Pledge::Elector { id, epoch } => {
+            Pledge::Elector { id, epoch } | Pledge::SoundElector { id, epoch } => {
                 (Some(id), Some(epoch).filter(|_| !planted!(ElectorForgetsPledge)))
             }
             // The first electorate of an upgraded cluster gives this id to the computer that the machine has by then.
@@ -32,7 +38,21 @@ impl Elector {
             Pledge::Unknown if planted!(ElectorsAreAddresses) => (roster.first_elector_id(me), None),
             Pledge::Unknown => (None, None),
         };
-        Elector { id: id.unwrap_or(ElectorId(start)), pledged, pledged_in: None, synced: None }
+        let is_suspect = !matches!(found, Pledge::SoundElector { .. }) && !roster.has_admitted(me, start);
+        Elector { id: id.unwrap_or(ElectorId(start)), pledged, pledged_in: None, synced: None, is_suspect }
+    }
+
+    /// Whether this computer may have been rolled back, and so may lack a change that it has acknowledged.
+    pub fn is_suspect(env: &Env) -> bool {
+        env.identity.elector.is_suspect && !env.health.trusts_watermark
+    }
+
+    /// Notes that the restart check has passed, or that an operator has vouched for this computer.
+    pub fn end_suspicion(env: &mut Env) {
+        if std::mem::take(&mut env.identity.elector.is_suspect) && env.directory_format() >= Format::V10 {
+            // The mark of this batch tells the next start.
+            env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+        }
     }
 
     /// Takes the id under which a fork has made this start a founder.
@@ -49,7 +69,7 @@ impl Elector {
 
     /// Gives up the pledge together with the id, and goes on as a computer that has just come.
     pub fn resign(&mut self, start: Start) {
-        *self = Elector { id: ElectorId(start), pledged: None, pledged_in: None, synced: None };
+        *self = Elector { id: ElectorId(start), pledged: None, pledged_in: None, synced: None, ..*self };
     }
 
     /// Returns this computer's id and the epoch that it has synced, if it may answer for a quorum.
@@ -58,7 +78,7 @@ impl Elector {
     }
 
     /// Returns the pledge for the mark of `batch`. The disk has `roster`'s epoch once that batch is synced.
-    pub fn pledge(&mut self, batch: LogSeq, roster: &Roster) -> Pledge {
+    pub fn pledge(&mut self, batch: LogSeq, roster: &Roster, directory: Format) -> Pledge {
         let epoch = roster.epoch();
         let is_newer = |pledged| pledged != epoch && roster.has_epoch(pledged) && !epoch.contests(pledged);
         if roster.electorate().is_some() && self.pledged.is_none_or(is_newer) {
@@ -66,7 +86,11 @@ impl Elector {
         }
         let Some(epoch) = self.pledged else { return Pledge::Unknown };
         self.pledged_in.get_or_insert(batch);
-        Pledge::Elector { id: self.id, epoch }
+        if self.is_suspect || directory < Format::V10 {
+            Pledge::Elector { id: self.id, epoch }
+        } else {
+            Pledge::SoundElector { id: self.id, epoch }
+        }
     }
 
     /// Notes that the log and the watermark have the batches up to this one.

@@ -4,8 +4,8 @@
 //! start at the same time, they are a majority, and could elect a leader and acknowledge writes. Silence proves nothing,
 //! and nor does the word of one running machine, which may have missed the recovery too.
 //!
-//! The check *passes* once a read quorum of the [electorate](crate::roster::Electorate) has answered, after this start, with
-//! no roster newer than this machine's. A write quorum has synced every recovery, so some of them know of it. A machine that
+//! The check *passes* once a quorum of the [electorate](crate::roster::Electorate) has answered, after this start, with
+//! no roster newer than this machine's. A quorum has stored every recovery, so some of them know of it. A machine that
 //! was admitted during this start needs no check.
 //!
 //! In a small cluster each machine polls the electors itself. In a large one that would connect all to all, so it asks a
@@ -17,6 +17,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::elector::Elector;
 use crate::cluster::gossip::Gossiper;
 use crate::env::Env;
 use crate::message::quorum::{QuorumMessage, Verdict};
@@ -36,7 +37,7 @@ pub struct RosterCheck {
     has_timed_out: bool,
     ask_at: Time,
     collectors: Collectors,
-    /// A collector has found a read quorum. The check passes once this machine's roster is as new as the collector's was.
+    /// A collector has found a quorum. The check passes once this machine's roster is as new as the collector's was.
     confirmation: Option<Verdict>,
     /// What a collector last lacked.
     shortfall: Option<Shortfall>,
@@ -84,6 +85,11 @@ impl RosterCheck {
         self.is_pending && self.has_timed_out
     }
 
+    /// Whether a majority has confirmed the roster, so that an operator's word for its suspects would end the check.
+    pub fn awaits_word(&self) -> bool {
+        self.is_pending && self.shortfall.as_ref().is_some_and(Shortfall::has_majority)
+    }
+
     /// Whether the machine has only just started, so that others may not have had the time to call it.
     pub fn awaits_callers(&self) -> bool {
         !self.has_timed_out
@@ -105,6 +111,14 @@ impl RosterCheck {
 
     /// Says what is waited for and how to end the wait, in a refusal or a log.
     pub fn describe_wait(&self, roster: &Roster) -> String {
+        if let Some(shortfall) = self.shortfall.as_ref().filter(|shortfall| shortfall.has_majority()) {
+            return format!(
+                "after a restart, a majority of the machines must confirm that no recovery was missed. A bare majority \
+                 did, but some of them have rebooted, and may have been restored (waiting for: {}). Start one more \
+                 machine, or run the `vouch` that `rightlink status` prints",
+                shortfall.name_missing(roster)
+            );
+        }
         let progress = self.shortfall.as_ref().map_or("too few did".into(), |shortfall| {
             let (Shortfall { found, electors, .. }, missing) = (shortfall, shortfall.name_missing(roster));
             format!("only {found} of {electors} did (waiting for: {missing})")
@@ -127,6 +141,7 @@ impl RosterCheck {
         });
         if has_passed {
             (check.is_pending, env.heartbeat_now) = (false, true);
+            Elector::end_suspicion(env);
         } else if env.now >= check.ask_at {
             check.ask_at = env.now + REPEAT;
             RosterCheck::ask(env);

@@ -1,4 +1,4 @@
-//! A machine's part in keeping the [electorate](crate::roster::Electorate) up to date, and in waiting for a write quorum.
+//! A machine's part in keeping the [electorate](crate::roster::Electorate) up to date, and in waiting until a change is stored.
 
 use std::time::Duration;
 
@@ -6,16 +6,18 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::roll_call::RollCall;
 use crate::admin::AdminReply;
+use crate::base::planted::planted;
+use crate::cluster::identity::elector::Elector;
 use crate::env::Env;
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::machine::replicas::Replicas;
 use crate::persist::LogRecord;
-use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Quorum};
+use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Standing};
 use crate::storage::WatermarkPlace;
-use crate::{Moment, Time};
+use crate::{Format, Moment, Time};
 
-/// A change waits this long for a write quorum of the old list, and for a majority before it is given a newer list.
+/// A change waits this long for its quorum before it is given a newer list, and in format 9 before it leaves laggards.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Enrols this computer, and on the roster's leader, takes each change through its two steps.
@@ -33,14 +35,15 @@ impl ElectorateUpkeep {
         let leads = replicas.current_state(env.roster.home(), env).is_ok();
         let step = leads.then(|| self.next_step(env)).flatten();
         let enrolment = enrolment(env);
-        let replaces = matches!(enrolment, Some(ElectorateChange::Enrol { replaces: Some(_), .. }));
+        let replaces = matches!(enrolment, Some(ElectorateChange::Enrol { replaces: Some(_), .. }))
+            && env.format() < Format::V10;
         let may_enrol = self.are_own_groups_led(replaces, env) || !replaces;
         let changes = enrolment.filter(|_| may_enrol).into_iter().chain(step);
         changes.for_each(|change| env.hand_in(Change::Electorate(change)));
     }
 
-    /// Whether every group of this node has gone on without the computer that this one `replaces`. Until then that must remain
-    /// an elector. It could otherwise miss the recovery that gives its group up, and serve it again beside one rollback.
+    /// Whether every group of this node has gone on without the computer that this one `replaces`. In format 9 that must remain an
+    /// elector until then. It could otherwise miss the recovery that gives its group up, and serve it again beside one rollback.
     fn are_own_groups_led(&mut self, replaces: bool, env: &mut Env) -> bool {
         let (me, roster) = (env.me, env.roster.clone());
         let is_own =
@@ -57,13 +60,11 @@ impl ElectorateUpkeep {
         let has_waited = env.now - self.leading_in.1 >= PATIENCE + env.peers.lenience();
         if electorate.is_joint() || electorate.laggards().next().is_some() {
             env.identity.rounds.await_syncs(env.now);
-            let has_synced = env.identity.rounds.has_synced(epoch, roster);
-            if let Some(laggards) = electorate.completion(&has_synced, has_waited) {
-                env.moments |= Moment::ElectorateChanged;
-                return Some(ElectorateChange::Complete(epoch, laggards));
-            }
-            if let Some((machine, _)) = electorate.laggards().find(|&(machine, id)| has_synced(machine, id)) {
-                return Some(ElectorateChange::CaughtUp(epoch, machine));
+            if let Some(step) = progress(has_waited, env) {
+                if matches!(step, ElectorateChange::Complete(..)) {
+                    env.moments |= Moment::ElectorateChanged;
+                }
+                return Some(step);
             }
         }
         let begins = (!electorate.is_joint() || has_waited) && roster.wanted_electors().is_some();
@@ -71,6 +72,24 @@ impl ElectorateUpkeep {
             env.identity.rounds.await_syncs(env.now);
         }
         begins.then_some(ElectorateChange::Begin)
+    }
+}
+
+/// Returns the step that the electors' answers allow in a change that is under way.
+fn progress(has_waited: bool, env: &Env) -> Option<ElectorateChange> {
+    let (roster, rounds) = (&*env.roster, &env.identity.rounds);
+    let (electorate, epoch) = (roster.electorate()?, roster.epoch());
+    if roster.format() >= Format::V10 {
+        let is_stored = rounds.shortfall_of_write(roster).is_none() || planted!(ElectorateChangesAtOnce);
+        return is_stored.then(|| ElectorateChange::Complete(epoch, Default::default()));
+    }
+    let has_synced = |machine, id| rounds.synced_since(0, roster)(machine, id) > Standing::Absent;
+    match electorate.completion_in_format_9(has_synced, has_waited) {
+        Some(laggards) => Some(ElectorateChange::Complete(epoch, laggards)),
+        None => electorate
+            .laggards()
+            .find(|&(machine, id)| has_synced(machine, id))
+            .map(|(machine, _)| ElectorateChange::CaughtUp(epoch, machine)),
     }
 }
 
@@ -112,17 +131,24 @@ impl Machine {
         !counts && should_be_elector(env)
     }
 
+    /// Says whether an operator's word would make this machine count for more in a quorum.
+    pub(crate) fn is_suspect_elector(&self) -> bool {
+        self.env.format() >= Format::V10
+            && Elector::is_suspect(&self.env)
+            && self.env.roster.is_elector(self.env.me)
+    }
+
     /// Answers [`AdminRequest::AwaitQuorum`](crate::admin::AdminRequest::AwaitQuorum).
     pub(crate) fn await_quorum(&mut self, epoch: Epoch) -> Result<Sequel, Outcome> {
         let (roster, rounds) = (&*self.env.roster, &mut self.env.identity.rounds);
-        let Some(electorate) = roster.electorate().filter(|_| roster.has_epoch(epoch)) else {
+        if !roster.has_epoch(epoch) {
             return Err(Outcome::failed(FailureKind::Busy, "the machine has not heard of the change yet"));
-        };
+        }
         if !roster.epoch().continues(epoch) {
             return Err(invalid("a recovery has replaced the roster that had the change"));
         }
         rounds.await_syncs(self.env.now);
-        let Some(shortfall) = electorate.shortfall(Quorum::Write, rounds.has_synced(epoch, roster)) else {
+        let Some(shortfall) = rounds.shortfall_of_write(roster) else {
             return Ok(Sequel::Reply(AdminReply::Done));
         };
         let reason = format!(

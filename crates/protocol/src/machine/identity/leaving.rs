@@ -12,6 +12,7 @@ use rightlink_wire::{FailureKind, Outcome};
 use crate::admin::AdminReply;
 use crate::base::planted::planted;
 use crate::base::raft::Position;
+use crate::cluster::identity::elector::Elector;
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::persist::LogRecord;
@@ -131,6 +132,7 @@ impl Machine {
         self.adopt_roster(founded);
         self.env.identity.roster_check.pass_as_founder();
         self.env.identity.elector.found(start);
+        Elector::end_suspicion(&mut self.env);
         self.env.storage.log.append(&LogRecord::Roster(Box::new((*self.env.roster).clone())));
         Ok(())
     }

@@ -230,7 +230,7 @@ impl Machine {
 
     /// Whether only an operator may be able to end the restart check, so that one must be heard before it has passed.
     pub fn awaits_operator(&self) -> bool {
-        self.obeys_fork()
+        self.obeys_fork() || self.env.identity.roster_check.awaits_word()
     }
 
     /// Whether the machine has passed its restart check. It takes no particular group to do so.

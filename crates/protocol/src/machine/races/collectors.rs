@@ -10,7 +10,7 @@ use crate::storage::WatermarkPlace;
 const ASKER: MachineId = MachineId(1);
 const COLLECTOR: MachineId = MachineId(2);
 
-/// A read quorum of that list need not have heard of a recovery (bug 322).
+/// A quorum of that list need not have heard of a recovery (bug 322).
 #[test]
 fn a_quorum_of_an_earlier_list_of_electors_passes_no_restart_check() {
     let mut trio = Trio::new();

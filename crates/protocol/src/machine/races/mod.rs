@@ -30,6 +30,7 @@ mod reads;
 mod recounts;
 mod recovery;
 mod removal_notes;
+mod rounds;
 mod set_aside;
 mod thrifty;
 mod trail;
