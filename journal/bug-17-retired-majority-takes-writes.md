@@ -31,7 +31,7 @@ No fix is possible for these, by [the arguments in the documents](../docs/design
 
 The two runs for the partition are these. In the first, the third member and all other machines are dead, and the two must answer a new client with their value (B7). In the second, those machines are only cut off, and have accepted the loss and overwritten the key. The two and their client receive the same messages in both, namely none, so they answer in both. A lease from the other machines would end the answers in the second run only by ending them in the first.
 
-`tests/known-issues/17-retired-majority-answers.py` shows the partition, and the four scripts `known-17-*` show the restarts. All are expected to fail.
+`tests/known-issues/fault-model/17-retired-majority-answers.py` shows the partition, and the four scripts `known-17-*` show the restarts. All are expected to fail.
 
 ## Test
 

@@ -46,7 +46,7 @@ In each of these cases, all that the node has seen is the same as if nobody had 
 - **It believes a revoked machine that answers at a host of its own certificate.** By D21 again, it must believe some machine other than the roster's leader.
 - **An empty node obeys `init`, and answers health checks and `/metrics`.** It has no list at all, so D84 conflicts with founding any cluster. The metrics hold only what `/readyz` and the handshake show, and the alert for a machine that is not ready needs them.
 
-`tests/known-issues/45-returning-node-goes-by-its-old-list.py` shows all four.
+`tests/known-issues/fault-model/45-returning-node-goes-by-its-old-list.py` shows all four.
 
 ## Test
 
@@ -109,4 +109,4 @@ On real processes, one node of seven was stopped, three others were drained, one
 So this is the honest run for a cluster of any size: the others were drained or have died while the node was down, and only the peer's roster can tell it so. A hold with a time limit would only let honest peers win the race, at a node that reaches them. It would add its limit to each start after a power cut, and we did not build it.
 The full form would also connect each of 300 machines to 150 others after a power cut, which [the collectors](restart-quorums.md) are there to avoid.
 
-`tests/known-issues/45-returning-node-goes-by-its-old-list.py` shows the first, second and fourth, and `fixed/45-uninformed-node-refuses-the-revoked.py` has the mended ones.
+`tests/known-issues/fault-model/45-returning-node-goes-by-its-old-list.py` shows the first, second and fourth, and `fixed/45-uninformed-node-refuses-the-revoked.py` has the mended ones.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_core::admin::AdminRequest;
 use rightlink_core::codec;
@@ -18,6 +18,9 @@ use crate::{AccessError, Certificate, Credentials, Denied, Identity, Role, Sessi
 
 /// Why a request on a [provisional](Pass::is_provisional) pass is refused.
 pub const UNINFORMED: &str = "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
+
+/// For so long after a majority of the machines has confirmed its list, a machine takes commands from every admin.
+const MAJORITY_LEASE: Duration = Duration::from_secs(60);
 
 pub struct Guard {
     credentials: Credentials,
@@ -34,6 +37,8 @@ struct Trust {
     for_remedies: AtomicBool,
     for_all: AtomicBool,
     for_roster_changes: AtomicBool,
+    /// See [`Guard::note_majority`].
+    majority_heard_at: Mutex<Option<(Instant, SystemTime)>>,
 }
 
 #[derive(Default)]
@@ -44,6 +49,8 @@ struct List {
 
 pub struct Pass {
     certificate: Certificate,
+    /// It has the name and the role of the guard's own certificate.
+    is_own: bool,
     chain: Vec<CertificateDer<'static>>,
     /// The last seconds of the chain's intermediates. When one has passed, the chain is verified again.
     ends: Mutex<Vec<SystemTime>>,
@@ -83,7 +90,8 @@ impl Guard {
         self.open_to_operators();
     }
 
-    /// The same for a list that may be old, on any other machine. Only the requests of `status` go by it.
+    /// The same for a list that may be old, on any other machine. Only the requests of `status` go by it, and the
+    /// remedies of whoever has this machine's own certificate.
     pub fn open_to_operators(&self) {
         self.trust.for_operators.store(true, SeqCst);
         self.is_open.store(true, Relaxed);
@@ -95,6 +103,11 @@ impl Guard {
         self.set_revoked(&self.credentials.revoked_names()?);
         self.is_open.store(true, Relaxed);
         Ok(())
+    }
+
+    /// Notes when a majority of the machines last confirmed the list, by both clocks. With `None`, no command depends on that.
+    pub fn note_majority(&self, heard_at: Option<(Instant, SystemTime)>) {
+        *lock(&self.trust.majority_heard_at) = heard_at;
     }
 
     /// Keeps new callers waiting again, until [`Guard::open`].
@@ -126,6 +139,7 @@ impl Guard {
             return Err(chain_expired(identity));
         }
 
+        let own_identity = self.credentials.certificate().identity;
         let mut list = lock(&self.list);
         if list.revoked.contains(&identity.name) {
             return Err(revoked(identity));
@@ -136,8 +150,17 @@ impl Guard {
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
         let ends = Mutex::new(chain[1..].iter().filter_map(Expiry::of_one).map(|expiry| expiry.at).collect());
-        let pass =
-            Arc::new(Pass { certificate, chain, ends, edition, void, hang_up, trust: self.trust.clone() });
+        let is_own = certificate.identity == own_identity;
+        let pass = Arc::new(Pass {
+            certificate,
+            is_own,
+            chain,
+            ends,
+            edition,
+            void,
+            hang_up,
+            trust: self.trust.clone(),
+        });
         list.passes.push(Arc::downgrade(&pass));
         Ok(Some(pass))
     }
@@ -198,10 +221,8 @@ impl Pass {
     /// Whether `op` is refused because the guard's list is not sure enough for it. Only those who can end the
     /// machine's wait are served by a list that may be old.
     pub fn must_wait_with(&self, op: &Op) -> bool {
-        use AdminRequest::{
-            CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch, VouchForRoster,
-        };
-        let Trust { for_operators, for_remedies, for_all, for_roster_changes } = &*self.trust;
+        use AdminRequest::{CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch};
+        let Trust { for_operators, for_remedies, for_all, for_roster_changes, .. } = &*self.trust;
         if for_roster_changes.load(SeqCst) {
             return false;
         }
@@ -213,10 +234,24 @@ impl Pass {
             }
             // A member only says whether it is in the cluster that was to be founded.
             Ok(Status | Roster | Found(_)) if is_operator => for_operators,
-            Ok(Vouch | VouchForRoster | Recover(_)) if is_operator => for_remedies,
+            Ok(Vouch | Recover(_)) if self.is_own => for_operators,
+            Ok(Vouch | Recover(_)) if is_operator => for_remedies,
             _ => for_all,
         };
         !needed.load(SeqCst)
+    }
+
+    /// Whether `op` is an operator's command that is refused because the machine has heard no majority for a minute. The
+    /// caller may have been revoked meanwhile.
+    pub fn lacks_majority_for(&self, op: &Op) -> bool {
+        let Op::Admin(request) = op else { return false };
+        // Either clock may have stood still while the computer was suspended.
+        let has_lapsed = |(instant, time): (Instant, SystemTime)| {
+            instant.elapsed().max(time.elapsed().unwrap_or_default()) >= MAJORITY_LEASE
+        };
+        !self.is_own
+            && lock(&self.trust.majority_heard_at).is_some_and(has_lapsed)
+            && codec::decode(request).is_ok_and(|request: AdminRequest| request.is_command())
     }
 
     /// [`Identity::admit`], for as long as the pass is good.

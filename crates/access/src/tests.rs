@@ -92,6 +92,28 @@ fn only_a_machine_at_its_own_host_can_answer() {
 }
 
 #[test]
+fn a_machine_that_has_heard_no_majority_for_a_minute_takes_commands_only_from_its_own_certificate() {
+    use rightlink_core::admin::AdminRequest::{Status, Vouch};
+    let (authority, _dir) = authority();
+    let guard = Guard::new(issue(&authority, "m1", "machine"));
+    guard.open();
+    let passes =
+        [issue(&authority, "ann", "admin"), issue(&authority, "m2", "machine"), guard.credentials().clone()]
+            .map(|caller| {
+                guard.issue_pass(&connect(&caller, guard.credentials(), ADDRESS).unwrap().1).unwrap().unwrap()
+            });
+    let refused = |op: rightlink_wire::Op| passes.each_ref().map(|pass| pass.lacks_majority_for(&op));
+    for (monotonic, wall) in [(0, 0), (50, 50), (61, 0), (0, 61)] {
+        let [monotonic_age, wall_age] = [monotonic, wall].map(Duration::from_secs);
+        guard.note_majority(Some((std::time::Instant::now() - monotonic_age, SystemTime::now() - wall_age)));
+        let has_lapsed = monotonic.max(wall) > 60;
+        assert_eq!(refused((&Vouch).into()), [has_lapsed, has_lapsed, false]);
+        assert_eq!(refused((&Status).into()), [false; 3]);
+        assert_eq!(refused(rightlink_wire::Op::Get { key: "key".into() }), [false; 3]);
+    }
+}
+
+#[test]
 fn a_pass_ends_with_its_certificate() {
     let (authority, _dir) = authority();
     let guard = Guard::new(issue(&authority, "m1", "machine"));

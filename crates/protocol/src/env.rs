@@ -15,6 +15,7 @@ use crate::cluster::audit::AuditTrail;
 use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::elector::Elector;
+use crate::cluster::identity::majority_lease::MajorityLease;
 use crate::cluster::identity::receipt_tags::ReceiptTags;
 use crate::cluster::identity::roster_check::RosterCheck;
 use crate::cluster::identity::roster_lease::RosterLease;
@@ -95,6 +96,7 @@ pub struct Identity {
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,
+    pub majority_lease: MajorityLease,
     pub elector: Elector,
     pub rounds: Rounds,
     pub twins: Twins,

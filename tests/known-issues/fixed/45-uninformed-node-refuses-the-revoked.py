@@ -1,5 +1,9 @@
-"""A node that restarts alone refuses a revoked reader, and an empty one those whom its certificate's directory lists."""
+"""A node that restarts alone refuses a revoked caller, and an empty one those whom its certificate's directory lists."""
 
+# passes: admin
+# passes: scanner
+# passes: admin control
+# passes: scanner control
 # passes: reader
 # passes: empty
 # passes: init
@@ -7,4 +11,4 @@
 import runpy
 from pathlib import Path
 
-runpy.run_path(str(Path(__file__).parent.parent / "45-returning-node-goes-by-its-old-list.py"))
+runpy.run_path(str(Path(__file__).parent.parent / "fault-model/45-returning-node-goes-by-its-old-list.py"))

@@ -57,7 +57,6 @@ with Site(ALL, watermarks=True) as site:
     for machine in MOST:
         site.copy(f"image-{machine}", machine), site.restore_watermark(f"watermark-{machine}", machine)
         site.start(machine)
-    site.await_restart_check()
     site.until(lambda: obey(MOST, "vouch (?!--accept-loss)"), "nobody was vouched for")
     if "power-cut" in sys.argv:
         site.put("restored", "restored", at=MOST), time.sleep(3)

@@ -133,7 +133,7 @@ def troubled_fork(r):
 
 @story(50, secure=True)
 def short_revocations(r):
-    """A name is revoked with one machine too few, and with just enough. Those that missed it restart without the others."""
+    """A name is revoked while machines are down. One that missed it restarts without the others."""
     r.found(range(5))
     fired = "--tls=" + r.issue("fired", "admin")
     r.run("put", "k", "v")
@@ -142,7 +142,7 @@ def short_revocations(r):
     r.kill(first, second)
     r.expect("D105", r.run("cert", "revoke", "fired").returncode in (3, 4), "a revocation on three machines of five does not exit with 0")
     r.start(second)
-    r.until("D105", "one on four does", lambda: r.run("cert", "revoke", "fired").returncode == 0, 30)
+    r.until("D105", "one on four names the fifth", lambda: f"admitted by {r.addr(first)}." in r.run("cert", "revoke", "fired").stderr, 30)
     r.kill(second, *others)
     for i in (first, *others[:2]):
         r.fault("one more machine restarts", i)
@@ -153,6 +153,7 @@ def short_revocations(r):
                 r.expect("D84 D105", code in (2, 3, 4), "a machine that missed the revocation does not obey the name", words)
     r.revive()
     r.settle()
+    r.expect("D105", r.run("cert", "revoke", "fired").returncode == 0, "a revocation on all five exits with 0")
     status = r.status()
     is_unchanged = status["repair_after_ms"] != 1000 and not any(n["draining"] for n in status["nodes"]) and r.run("get", "k").stdout == "v\n"
     r.expect("D84 D105", is_unchanged and r.run("get", "k", fired).returncode != 0, "none of the revoked admin's commands took effect")

@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rightlink_access::{Authority, Credentials, Identity, Role, check_name};
-use rightlink_census::{Census, Group};
+use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::audit::Announcement;
+use rightlink_protocol::proxy::REVOCATIONS_MAX_AGE;
 use rightlink_protocol::roster::is_roster_group;
 
 use super::set;
@@ -58,6 +59,9 @@ enum Action {
     /// Check the certificate given by --tls, and print whose it is and when it expires
     Show,
     /// Shut an identity out of the whole cluster, and end its connections
+    ///
+    /// It exits with 0 once no machine and no proxy admits the name, which takes five seconds. Otherwise it names the machines
+    /// that may, and exits with 4.
     Revoke {
         #[arg(value_parser = name)]
         name: String,
@@ -171,23 +175,40 @@ async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Resul
     }
     set::change(target, Setting::Revoke(name.clone())).await?;
     list_as_revoked(&authorities, &name, true);
-    await_write_quorum(target, &name).await.map_err(|reason| {
-        Exit::Unknown
-            .because(format!(
-                "`{name}` is revoked, but a machine that restarts may not hear of that: {reason}."
-            ))
-            .and("Start those machines, or replace and drain them, and run this command again.")
-    })?;
+    await_revocation(target, &name).await?;
     note(format!("`{name}` is revoked."));
     Ok(())
 }
 
-/// Waits until so many machines have synced the revocation of `name` that every restart hears of it, or says why they have not.
-async fn await_write_quorum(target: &Target, name: &str) -> std::result::Result<(), String> {
-    let fleet = target.fleet().map_err(|failure| failure.message)?;
-    let deadline = Instant::now() + target.timeout;
+/// Fails unless no machine and no proxy admits `name` any more, or will after a restart.
+pub(super) async fn await_revocation(target: &Target, name: &str) -> Result {
+    let unsure = |problem: String| Exit::Unknown.because(format!("`{name}` is revoked, but {problem}."));
+    let fleet = target.fleet()?;
+    let census =
+        Census::take(&fleet).await.map_err(|error| unsure(format!("no machine confirms that: {error}")))?;
+    // Silence does not show that a machine is stopped, and nor does a closed port. It may be serving behind a firewall.
+    let nodes = Vec::from_iter(census.roster.nodes().map(|(_, entry)| entry.address.clone()));
+    let unaware = set::until_heard(&fleet, &nodes, &Setting::Revoke(name.into()), Duration::ZERO).await;
+    if !unaware.is_empty() {
+        return Err(unsure(format!("it may still be admitted by {}", output::list(&unaware))).and(
+            "All other machines refuse it. Bring those back, or stop and drain them, and run this command again.",
+        ));
+    }
+    // No machine knows all the proxies, but each stops when its list is this old. Its clock may be a little slow.
+    let proxies_know_at = Instant::now() + REVOCATIONS_MAX_AGE + REVOCATIONS_MAX_AGE / 20;
+    await_quorum(&fleet, name, target.timeout).await.map_err(|reason| {
+        unsure(format!("a machine that restarts may not hear of that: {reason}"))
+            .and("See `rightlink status`, and run this command again.")
+    })?;
+    tokio::time::sleep_until(proxies_know_at.into()).await;
+    Ok(())
+}
+
+/// Waits until a quorum has stored the revocation of `name`, so that every restart hears of it, or says why none has.
+async fn await_quorum(fleet: &Fleet, name: &str, timeout: Duration) -> std::result::Result<(), String> {
+    let deadline = Instant::now() + timeout;
     loop {
-        let census = Census::take(&fleet).await.map_err(|error| error.to_string())?;
+        let census = Census::take(fleet).await.map_err(|error| error.to_string())?;
         // The roster's leader reaches the others, which a machine that has just been revoked does not.
         let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
         let reason = match leader.filter(|_| census.roster.settings.revoked.contains(name)) {

@@ -114,7 +114,7 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     cluster.local.kill(&[0, 1]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
     [0, 2].into_iter().for_each(&reboot);
-    until("status sees the loss", || cluster.run("status").stdout.contains("rightlink fork")).await;
+    until("status sees the loss", || cluster.run("status").stdout.contains("--accept-loss")).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
     reboot(1);
     until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;

@@ -93,7 +93,7 @@ extension! {
 impl MachineStatus {
     /// Whether it cannot pass its restart check, and an operator's word would make it count for more in a quorum.
     pub fn awaits_word_as_elector(&self) -> bool {
-        self.ext.is_suspect && self.ext.elector.is_some() && self.lacks_roster_proof
+        self.ext.is_suspect && self.lacks_roster_proof
     }
 
     /// Returns what its answer is worth for the elector with this id.

@@ -70,7 +70,7 @@ use crate::persist::Cache;
 use crate::roster::Roster;
 use crate::routing::{Copies, Inquirers, Owner, Relays, SearchContext, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered};
-use crate::{ClientId, Format, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
+use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
 /// the next poll, so that heartbeats and replies go out in between.
@@ -169,6 +169,7 @@ impl Machine {
                 removal_logged_in: Default::default(),
                 may_lack_edition: false,
                 roster_check,
+                majority_lease: Default::default(),
                 elector,
                 rounds: Default::default(),
                 twins: Default::default(),

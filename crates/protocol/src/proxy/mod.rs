@@ -33,6 +33,7 @@ use rightlink_wire::{
 };
 use rustc_hash::FxBuildHasher;
 
+pub use self::revocations::REVOCATIONS_MAX_AGE;
 use self::revocations::{Poll, Revocations};
 use crate::admin::AdminRequest;
 use crate::base::codec;

@@ -18,7 +18,7 @@ use crate::client::Completion;
 /// How often the proxy asks which names are revoked.
 const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// With a list that is older than this, the proxy passes nothing on.
-const MAX_AGE: Duration = Duration::from_secs(5);
+pub const REVOCATIONS_MAX_AGE: Duration = Duration::from_secs(5);
 
 /// What a proxy has heard about revoked names, and whom it asks next.
 #[derive(Default)]
@@ -69,7 +69,7 @@ impl Revocations {
         Some(Poll {
             machine: self.polls.checked_rem(self.members.len()).map(|turn| &self.members[turn]),
             op: Op::from(&AdminRequest::Revocations { known: self.last_version }),
-            deadline: now + MAX_AGE,
+            deadline: now + REVOCATIONS_MAX_AGE,
         })
     }
 
@@ -81,7 +81,7 @@ impl Revocations {
         self.next_poll = began + POLL_PERIOD;
         let Ok(Outcome::Admin(reply)) = completion.result else { return None };
         let Ok(AdminReply::Revocations { version, names }) = codec::decode(&reply) else { return None };
-        (self.expires, self.last_version) = (began + MAX_AGE, Some(version));
+        (self.expires, self.last_version) = (began + REVOCATIONS_MAX_AGE, Some(version));
         self.members = completion.route.map_or_else(Vec::new, |route| route.replicas);
         let names = names?;
         self.newest.take_if(|(newest, _)| *newest < version);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_access::{Credentials, Guard};
-use rightlink_protocol::Machine;
+use rightlink_protocol::{Machine, Time};
 
 use crate::runtime::mailbox::{EventLoop, Worker};
 
@@ -53,6 +53,10 @@ impl Sentry {
 pub struct Revocations {
     guard: Arc<Guard>,
     roster_edition: u64,
+    /// When the machine started, by the clock that it counts from and by the wall clock.
+    started: (Instant, SystemTime),
+    /// What the guard was last told of the majority.
+    heard_at: Option<(Instant, SystemTime)>,
     /// A name may have been revoked while this machine was down. Clients wait until the roster's leader has confirmed the
     /// list. From this time on it is enough to have passed the restart check, and `status` waits no longer.
     closed_until: Option<Instant>,
@@ -61,8 +65,15 @@ pub struct Revocations {
 impl Revocations {
     pub fn new(now: Instant, guard: Arc<Guard>, machine: &mut Machine) -> Revocations {
         machine.confirm_roster();
+        guard.note_majority(None);
         let closed_until = Some(now + CONFIRMATION_PATIENCE);
-        let mut revocations = Revocations { guard, roster_edition: 0, closed_until };
+        let mut revocations = Revocations {
+            guard,
+            roster_edition: 0,
+            started: (now, SystemTime::now()),
+            heard_at: None,
+            closed_until,
+        };
         revocations.follow(now, machine);
         revocations
     }
@@ -71,6 +82,14 @@ impl Revocations {
         let roster = machine.roster();
         if std::mem::replace(&mut self.roster_edition, roster.edition) != roster.edition {
             self.guard.set_revoked(&roster.settings.revoked);
+        }
+        let heard_at = machine.majority_heard_at().map_or(self.started, |(time, time_of_day)| {
+            (self.started.0 + (time - Time::ZERO), SystemTime::UNIX_EPOCH + time_of_day.since_1970())
+        });
+        // Whoever started the node with --leave-cluster has its key, and wants it to obey a minority's operator.
+        let heard_at = Some(heard_at).filter(|_| !machine.obeys_fork());
+        if std::mem::replace(&mut self.heard_at, heard_at) != heard_at {
+            self.guard.note_majority(heard_at);
         }
         let Some(is_overdue) = self.closed_until.map(|until| now >= until) else { return };
         if machine.is_roster_confirmed() {

@@ -79,10 +79,11 @@ fn beside_an_empty_disk_status_says_to_stop_the_hung_machine_and_then_gives_a_co
 
         world.inject(Fault::Crash(hung, Crash::Kill))?;
         world.run_for(SECOND)?;
-        let Advice::Fork { machines, .. } = advice(&world.status(World::run_for)?).remove(0) else {
-            panic!("no fork is offered");
+        let Advice::AcceptLoss { groups, machines, .. } = advice(&world.status(World::run_for)?).remove(0)
+        else {
+            panic!("no recovery is offered");
         };
-        assert_eq!(world.fork(&machines, 0)?, Ok(()));
+        assert_eq!(world.accept_loss(&groups, &machines)?, Ok(()));
         assert!(is_written(&mut world)?);
     }
     Ok(())

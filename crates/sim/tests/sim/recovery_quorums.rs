@@ -59,15 +59,18 @@ fn standing_aside(world: &World) -> Vec<MachineId> {
 }
 
 #[test]
-fn neither_of_two_sides_that_share_no_disk_can_accept_a_loss() -> Result {
+fn only_one_of_two_sides_that_share_no_disk_can_accept_a_loss() -> Result {
     let mut world = cluster(5)?;
-    for side in [&machines([1, 2])[..], &machines([3, 4, 5])] {
+    let (minority, majority) = (machines([1, 2]), machines([3, 4, 5]));
+    let groups = world.roster().groups.clone();
+    for side in [&minority[..], &majority, &minority] {
         run_only(&mut world, side)?;
         let is_lost =
             |members: &[MachineId]| 2 * members.iter().filter(|id| side.contains(id)).count() < members.len();
-        let lost = world.roster().groups.iter().filter(|(_, entry)| is_lost(&entry.members));
+        let lost = groups.iter().filter(|(_, entry)| is_lost(&entry.members));
         let lost: Vec<_> = lost.map(|(&group, _)| group).collect();
-        assert!(is_refused(world.accept_loss(&lost, side)?, "rightlink fork"));
+        let result = world.accept_loss(&lost, side)?;
+        assert!(if side == majority { result.is_ok() } else { is_refused(result, "rightlink fork") });
         assert!(side.iter().all(|&machine| roster_of(&world, machine).recovery().is_none()));
     }
     Ok(())

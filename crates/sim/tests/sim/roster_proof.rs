@@ -289,8 +289,9 @@ fn most_of_the_machines_can_be_drained_at_once() -> Result {
 }
 
 #[test]
-fn a_dead_elector_holds_up_no_drain_and_status_says_that_it_holds_up_write_quorums() -> Result {
-    let (mut world, pair, dead) = cluster(3)?;
+fn in_format_9_a_dead_elector_holds_up_no_drain_and_status_says_that_it_holds_up_revocations() -> Result {
+    let (mut world, pair, dead) =
+        cluster_with(Setup { machines: 3, format: Format::V9, ..Setup::default() })?;
     kill(&mut world, &dead)?;
     for _ in 0..3 {
         world.inject(Fault::Join)?;

@@ -99,7 +99,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
 }
 
 /// Returns the machines that still do not show the setting when the time is up.
-async fn until_heard(
+pub(super) async fn until_heard(
     fleet: &Fleet,
     machines: &[Address],
     setting: &Setting,

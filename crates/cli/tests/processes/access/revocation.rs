@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rightlink_gateway::proto::{GetRequest, PutRequest};
-use rightlink_local::{Host, LocalCluster};
+use rightlink_local::{Host, LocalCluster, Signal};
 use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
 use rightlink_protocol::recovery::RecoveryRequest;
 use rightlink_protocol::roster::{Applicant, FIRST_GROUP, Roster, Settings};
@@ -11,7 +11,7 @@ use rightlink_protocol::{MachineId, Start};
 use rightlink_wire::{FailureKind, Hello, Outcome, PeerHello, Response};
 
 use super::intruder::{Intruder, failure};
-use super::{admin, cert, get, issue, log_of};
+use super::{admin, cert, get, issue, log_of, put};
 use crate::support::{BINARY, Cluster, Load, assert_holds_exactly, eventually, key, until};
 
 /// Knocks without a pause from the moment at which the node starts, so as to find any gap.
@@ -24,11 +24,41 @@ fn assert_never_let_in(intruder: &Intruder) {
     }
 }
 
-/// Revokes a name while one machine of three is down. The two obey, and the command says that they are too few.
-fn revoke_without_quorum(cluster: &Cluster, name: &str) {
-    cluster
-        .run(&format!("cert revoke {name} --timeout 2s"))
-        .fails(4, "3 of the 3 machines must store the change");
+/// Revokes a name while the third machine is silent. The others obey, and the command names that one.
+fn revoke_without_the_third(cluster: &Cluster, name: &str) {
+    let complaint = format!("it may still be admitted by {}.", cluster.local.address(2));
+    cluster.run(&format!("cert revoke {name} --timeout 2s")).fails(4, &complaint);
+}
+
+/// The other four are a quorum, but the fifth may be serving behind a partition (bug 45).
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_succeeds_only_once_every_machine_has_it() {
+    let cluster = Cluster::up(5, "--secure");
+    let mut line =
+        Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "scanner:1"))).connect().unwrap();
+    assert!(cluster.local.signal(2, Signal::Pause));
+    revoke_without_the_third(&cluster, "stolen");
+    assert!(cluster.local.signal(2, Signal::Resume));
+    cluster.at_rest(5).await;
+    cert(&cluster, "revoke stolen");
+    assert!(line.is_hung_up_on());
+}
+
+/// A proxy goes by its last list for some seconds, and no machine knows whether it has the new one (bug 45).
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_proxy_that_has_missed_a_revocation_passes_nothing_on_once_the_command_has_succeeded() {
+    let cluster = Cluster::up(3, "--secure");
+    let mut proxy = cluster.proxy(0, Some(&issue(&cluster, "depot", "proxy:1 --host 127.0.0.1"))).await;
+    let caller =
+        Intruder::new(&cluster, 0, Some(&issue(&cluster, "stolen", "scanner:1"))).calling(proxy.address());
+    let mut line = caller.connect().unwrap();
+    assert_eq!(failure(&line.call(&get(&key(1))).unwrap()), None);
+    assert!(proxy.signal(Signal::Pause));
+    cert(&cluster, "revoke stolen");
+    line.send(&put(&key(1), "late"), 1).unwrap();
+    assert!(proxy.signal(Signal::Resume));
+    while line.frame().is_ok() {}
+    assert_holds_exactly(&cluster, &Default::default()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -63,7 +93,7 @@ async fn a_machine_that_was_down_for_a_revocation_leaves_no_gap_when_it_returns(
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
     cluster.local.kill(&[2]).unwrap();
-    revoke_without_quorum(&cluster, "stolen");
+    revoke_without_the_third(&cluster, "stolen");
     cluster.local.start(&[2]).unwrap();
     assert_never_let_in(&thief);
 }
@@ -75,7 +105,7 @@ async fn a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_li
     let [scanner, proxy] = [("scanner", "scanner:1"), ("proxy", "proxy:1 --host 127.0.0.1")]
         .map(|(name, role)| Intruder::new(&cluster, 2, Some(&issue(&cluster, name, role))));
     cluster.local.kill(&[2]).unwrap();
-    revoke_without_quorum(&cluster, "scanner");
+    revoke_without_the_third(&cluster, "scanner");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
 
@@ -109,7 +139,7 @@ async fn a_revoked_machines_certificate_is_served_nothing_while_a_node_starts() 
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "machine --host 127.0.0.1")));
     cluster.local.kill(&[2]).unwrap();
-    revoke_without_quorum(&cluster, "stolen");
+    revoke_without_the_third(&cluster, "stolen");
     let native = thief.clone();
     let native = std::thread::spawn(move || {
         loop {
@@ -134,7 +164,7 @@ async fn a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_i
     let id = u64::from_str_radix(cluster.status()["cluster"].as_str().unwrap(), 16).unwrap();
     let stolen = issue(&cluster, "stolen", "machine --host 127.0.0.1");
     cluster.local.kill(&[2]).unwrap();
-    revoke_without_quorum(&cluster, "stolen");
+    revoke_without_the_third(&cluster, "stolen");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
     let thief = Intruder::new(&cluster, 2, Some(&stolen));
@@ -168,7 +198,7 @@ async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_conf
     let cluster = Cluster::up(3, "--secure");
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
     cluster.local.kill(&[2]).unwrap();
-    revoke_without_quorum(&cluster, "stolen");
+    revoke_without_the_third(&cluster, "stolen");
     cluster.local.kill(&[0, 1]).unwrap();
     cluster.local.start(&[2]).unwrap();
 
@@ -182,7 +212,7 @@ async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_conf
     let hold = AdminRequest::Hold(Chore::Posts, Duration::ZERO);
     assert!(changes.iter().chain([&hold]).all(&mut lacks_list_for));
     let discard = AdminRequest::Recover(RecoveryRequest::Discard(FIRST_GROUP));
-    assert!([AdminRequest::VouchForRoster, AdminRequest::Vouch, discard].iter().all(&mut lacks_list_for));
+    assert!([AdminRequest::Vouch, discard].iter().all(&mut lacks_list_for));
     assert!(!lacks_list_for(&AdminRequest::Status));
 
     // A machine that has lost its disk must get its number back without the roster's group.
@@ -262,7 +292,9 @@ async fn a_revoked_machine_is_cut_off_and_replaced_under_load() {
     cluster.run("set repair-after 1s").succeeds();
     let load = Load::start(&cluster, 8, 8).await;
     load.advance(300).await;
-    cert(&cluster, "revoke node-3 --timeout 4s");
+    // The machine itself may hear of that just before its peers hang up. If it does not, the command names it.
+    let ran = cluster.run("cert revoke node-3 --timeout 4s");
+    assert!(ran.stderr.contains("`node-3` is revoked"), "{}", ran.stderr);
     until("its peers refuse it", || log_of(&cluster, 3).contains("`node-3` (machine) is revoked")).await;
     let (address, others) = (cluster.local.address(3), cluster.local.address(0));
     eventually("no group counts on it", async || {
@@ -281,7 +313,7 @@ async fn a_majority_that_restarts_without_a_dead_machine_lets_clients_in_and_kee
     let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
     cluster.run("put hello world").succeeds();
     cluster.local.kill(&[2]).unwrap();
-    cert(&cluster, "revoke stolen");
+    revoke_without_the_third(&cluster, "stolen");
     cluster.local.kill(&[0, 1, 3]).unwrap();
 
     cluster.local.start(&[1, 2]).unwrap();

@@ -7,28 +7,20 @@
 //! The check *passes* once a quorum of the [electorate](crate::roster::Electorate) has answered, after this start, with
 //! no roster newer than this machine's. A quorum has stored every recovery, so some of them know of it. A machine that
 //! was admitted during this start needs no check.
-//!
-//! In a small cluster each machine polls the electors itself. In a large one that would connect all to all, so it asks a
-//! collector, whose [rounds](super::rounds) serve many machines at once. All try the same collectors in the same order.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::collectors::{Collectors, TIMEOUT};
 use super::elector::Elector;
-use crate::cluster::gossip::Gossiper;
+use super::majority_lease::MajorityLease;
 use crate::env::Env;
-use crate::message::quorum::{QuorumMessage, Verdict};
+use crate::message::quorum::Verdict;
 use crate::roster::{Roster, Shortfall, Stage};
 use crate::{MachineId, Moment, Start, Time};
 
-/// A check that takes longer than this is reported, and asks more collectors.
-const TIMEOUT: Duration = Duration::from_secs(1);
 const REPEAT: Duration = Duration::from_millis(100);
-/// One collector may be cut off from electors that another reaches.
-const COLLECTORS_AFTER_TIMEOUT: usize = 3;
 
 /// How far this start has got with its check.
 pub struct RosterCheck {
@@ -43,16 +35,6 @@ pub struct RosterCheck {
     shortfall: Option<Shortfall>,
     /// A machine that `--join` names, and that the roster did not list at the start, has not answered since.
     pub has_silent_seed: bool,
-}
-
-/// The search for collectors that answer.
-#[derive(Default)]
-struct Collectors {
-    /// When each was last heard.
-    heard_at: BTreeMap<MachineId, Time>,
-    /// How many candidates have been passed over, and when the next was first asked.
-    passed_over: usize,
-    trying_since: Option<Time>,
 }
 
 impl RosterCheck {
@@ -144,22 +126,10 @@ impl RosterCheck {
             Elector::end_suspicion(env);
         } else if env.now >= check.ask_at {
             check.ask_at = env.now + REPEAT;
-            RosterCheck::ask(env);
-        }
-    }
-
-    fn ask(env: &mut Env) {
-        // An empty disk begins with the roster that admitted its machine, which may be older than any electorate. Gossip replaces it.
-        let Some(electorate) = env.roster.electorate() else { return };
-        let electors = Vec::from_iter(electorate.machines());
-        let is_elector = || env.roster.first_shard_of(env.me).is_some_and(|first| electors.contains(&first));
-        if electors.len() <= env.limits.electors_polled_by_each && is_elector() {
-            return env.send(env.me, QuorumMessage::Ask(env.start).into());
-        }
-        for collector in Collectors::choose(electors, env) {
-            // Gossip fetches a newer roster, and gives this machine's address to one that no longer lists it.
-            Gossiper::tell_edition(collector, env);
-            env.send(collector, QuorumMessage::Ask(env.start).into());
+            let (mut collectors, has_timed_out) =
+                (std::mem::take(&mut check.collectors), check.has_timed_out);
+            collectors.ask(env.start, has_timed_out, env);
+            env.identity.roster_check.collectors = collectors;
         }
     }
 
@@ -167,9 +137,10 @@ impl RosterCheck {
     pub fn handle_verdict(from: MachineId, verdict: Verdict, env: &mut Env) {
         let check = &mut env.identity.roster_check;
         if verdict.asker != env.start {
+            MajorityLease::handle_verdict(from, &verdict, env);
             return env.identity.alarms.handle_verdict(&verdict, env.now);
         }
-        check.collectors.heard_at.insert(from, env.now);
+        check.collectors.note_verdict(from, env.now);
         // That collector has polled an earlier list of electors. It is asked again, and fetches this roster meanwhile.
         if verdict.edition < env.roster.epoch().edition() {
             return;
@@ -182,29 +153,5 @@ impl RosterCheck {
             }
             check.confirmation = Some(verdict);
         }
-    }
-}
-
-impl Collectors {
-    /// Returns the first few collectors that have answered lately. If those are too few, it adds a candidate.
-    fn choose(mut order: Vec<MachineId>, env: &mut Env) -> Vec<MachineId> {
-        let RosterCheck { collectors, has_timed_out, .. } = &mut env.identity.roster_check;
-        let wanted = if *has_timed_out { COLLECTORS_AFTER_TIMEOUT } else { 1 };
-        // Machines with neighbouring numbers often fail together.
-        order.sort_by_cached_key(|machine| xxh3_64(&machine.0.to_le_bytes()));
-        collectors.heard_at.retain(|_, &mut at| env.now - at < TIMEOUT + env.peers.lenience());
-        let live = order.iter().copied().filter(|machine| collectors.heard_at.contains_key(machine));
-        let mut chosen: Vec<_> = live.take(wanted).collect();
-        if chosen.len() < wanted {
-            let candidate = order[collectors.passed_over % order.len()];
-            let waited = env.now - *collectors.trying_since.get_or_insert(env.now);
-            if chosen.contains(&candidate) || env.peers.is_closed(candidate) || waited >= env.peers.silence()
-            {
-                (collectors.passed_over, collectors.trying_since) =
-                    (collectors.passed_over + 1, Some(env.now));
-            }
-            chosen.push(order[collectors.passed_over % order.len()]);
-        }
-        chosen
     }
 }

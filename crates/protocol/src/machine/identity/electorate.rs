@@ -13,7 +13,7 @@ use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::machine::replicas::Replicas;
 use crate::persist::LogRecord;
-use crate::roster::{Change, ElectorateChange, Epoch, GroupEntry, Standing};
+use crate::roster::{Change, Electorate, ElectorateChange, Epoch, GroupEntry, Standing};
 use crate::storage::WatermarkPlace;
 use crate::{Format, Moment, Time};
 
@@ -133,9 +133,12 @@ impl Machine {
 
     /// Says whether an operator's word would make this machine count for more in a quorum.
     pub(crate) fn is_suspect_elector(&self) -> bool {
-        self.env.format() >= Format::V10
-            && Elector::is_suspect(&self.env)
-            && self.env.roster.is_elector(self.env.me)
+        let env = &self.env;
+        let mut lists = env.roster.electorate().into_iter().flat_map(Electorate::lists);
+        let is_listed = |(id, _)| lists.any(|list| list.get(&env.me) == Some(&id));
+        env.directory_format() >= Format::V10
+            && Elector::is_suspect(env)
+            && env.identity.elector.answer(&env.roster).is_some_and(is_listed)
     }
 
     /// Answers [`AdminRequest::AwaitQuorum`](crate::admin::AdminRequest::AwaitQuorum).

@@ -42,7 +42,7 @@ impl Machine {
 
     /// Says whether `--leave-cluster` names the cluster that a fork would leave now. The machine may not have heard that an
     /// earlier fork has ended, so its present cluster always counts.
-    pub(crate) fn obeys_fork(&self) -> bool {
+    pub fn obeys_fork(&self) -> bool {
         self.is_leaving() || self.leaving.may_leave == Some(self.env.roster.id_to_leave())
     }
 

@@ -9,6 +9,7 @@ use rightlink_tree::GroupId;
 use super::electorate::ElectorateUpkeep;
 use super::farewell::{Departure, Herald};
 use crate::base::condition::Condition;
+use crate::cluster::identity::majority_lease::MajorityLease;
 use crate::cluster::identity::receipt_tags::ReceiptTags;
 use crate::env::Env;
 use crate::machine::Machine;
@@ -20,7 +21,7 @@ use crate::persist::LogRecord;
 use crate::replica::Replica;
 use crate::roster::{Change, Description, ReceiptKey, Room, Roster, RosterDelta, Stage};
 use crate::state::Nodes;
-use crate::{MachineId, Moment, Start, Time};
+use crate::{MachineId, Moment, Start, Time, TimeOfDay};
 
 const REPEAT: Duration = Duration::from_millis(250);
 /// A machine that is short of memory corrects its entry once that is wrong by this much.
@@ -62,6 +63,9 @@ impl RosterSync {
             self.electorate.tick(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
+        }
+        if self.wants_confirmation {
+            MajorityLease::tick(env);
         }
         let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
         let should_ask =
@@ -183,7 +187,7 @@ impl Machine {
         self.env.identity.receipt_tags.spare_key = Some(key);
     }
 
-    /// Finds out whether the roster changed while this machine was down.
+    /// Finds out whether the roster changed while this machine was down, and from then on whether a majority still answers.
     pub fn confirm_roster(&mut self) {
         self.upkeep.wants_confirmation = true;
     }
@@ -226,6 +230,11 @@ impl Machine {
 
     pub fn is_roster_confirmed(&self) -> bool {
         self.env.is_roster_confirmed()
+    }
+
+    /// Returns a time since this start after which a majority has said that the machine has missed no revocation, if one has.
+    pub fn majority_heard_at(&self) -> Option<(Time, TimeOfDay)> {
+        self.env.identity.majority_lease.renewed_at
     }
 
     /// Whether only an operator may be able to end the restart check, so that one must be heard before it has passed.

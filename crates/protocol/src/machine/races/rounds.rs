@@ -27,3 +27,20 @@ fn a_change_is_stored_only_once_a_quorum_has_answered_a_second_round() {
     trio.run_ms(200);
     trio.ask(collector, &request).unwrap();
 }
+
+#[test]
+fn only_a_machine_that_reaches_a_majority_hears_again_that_its_list_is_current() {
+    let mut trio = Trio::new();
+    let machines @ [.., alone] = trio.roles();
+    machines.iter().for_each(|&machine| trio.machine_mut(machine).confirm_roster());
+    let heard_at = |trio: &Trio| machines.map(|machine| trio.machine(machine).majority_heard_at().unwrap().0);
+    trio.run_ms(11_000);
+    trio.hold(move |packet| packet.involves(alone));
+    let before = heard_at(&trio);
+    trio.run_ms(12_000);
+    let after = heard_at(&trio);
+    assert!(after[0] > before[0] && after[1] > before[1] && after[2] == before[2]);
+    trio.hold(|_| false);
+    trio.run_ms(2000);
+    assert!(heard_at(&trio)[2] > before[2]);
+}

@@ -22,7 +22,9 @@ use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::{Input, Stream};
 
 const NEEDS_MAJORITY: &str = "It must hear that from a majority of the machines, so start more of them. If they are gone \
-    for good, `rightlink status` shows how to `fork`. ";
+    for good, `rightlink status` shows what to do. ";
+const LACKS_MAJORITY: &str = "this machine has not heard from a majority of the machines for a minute, so it cannot know which \
+    certificates are revoked. Bring more of them back, or give the command this machine's own certificate as --tls. Nothing was changed.";
 /// After so many, the other connections have their turn.
 const REQUESTS_PER_TURN: usize = 512;
 const MIN_WINDOW: usize = 32;
@@ -340,6 +342,10 @@ impl Connection {
                 let failure = Failure::new(kind, format!("{UNINFORMED}. {remedy}Nothing was changed."));
                 Outcome::Failed(Failure { may_be_cut_off, ..failure })
             }
+            Ok(()) if pass.lacks_majority_for(&request.op) => Outcome::Failed(Failure {
+                may_be_cut_off: true,
+                ..Failure::new(FailureKind::Unavailable, LACKS_MAJORITY)
+            }),
             Ok(()) => return None,
         };
         Some(Response::plain(request.id, refusal))

@@ -1,11 +1,12 @@
 """Two members of three run on behind a partition while their loss is accepted, so the operator's word is false. They
-then answer with a value that has been overwritten.
+then answer with a value that has been overwritten. Once the partition ends they must stop, and `status` must report
+the write that only they have.
 
 In the controls they were stopped, as the operator attested. They are started while the others are up, or together
 while the others are down.
 """
 
-# fails always: partition
+# passes: partition
 # passes: control
 # passes: together
 
@@ -38,4 +39,14 @@ with Site() as site:
     while (read := site.cli("get", "1/1/p", at=[0, 1])).returncode and time.time() < deadline:
         time.sleep(0.2)
     value = read.stdout.strip()
+    if MODE == "partition":
+        if value != "old" or site.cli("put", "1/2/p", "stray", at=[0, 1]).returncode:
+            give_up("the two did not serve on")
+        site.heal()
+        deadline = time.time() + 30
+        while not (is_reported := "rightlink remains" in site.cli("status", at=[2]).stdout) and time.time() < deadline:
+            time.sleep(0.2)
+        value = site.cli("get", "1/1/p", at=[0, 1]).stdout.strip()
+        said = f"after the partition a lookup gave {value!r}, and the stray write was reported: {is_reported}"
+        judge(value != "new" or not is_reported, said, said)
     judge(value == "old", "a lookup gave `old` after `new` was acknowledged", f"a lookup gave {value!r}")

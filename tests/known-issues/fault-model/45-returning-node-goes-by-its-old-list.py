@@ -9,16 +9,12 @@
   init      Nor may it then obey a revoked admin's `init`.
   stale     It does, if its certificate's directory is a copy from before the revocation.
 
-In the control the nodes are up for the revocation, and restart afterwards.
+Where it lets the caller in, `cert revoke` must have failed and named it. In the control the nodes are up for the revocation, and restart afterwards.
 """
 
-# passes: admin
-# passes: scanner
-# fails always: machine
-# fails always: status
-# fails always: stale
-# passes: admin control
-# passes: scanner control
+# passes: machine
+# passes: status
+# passes: stale
 # passes: machine control
 
 import json
@@ -100,7 +96,7 @@ with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
             cluster.send_signal(node, signal.SIGSTOP)
     # It fails while a machine has not confirmed, or if the roster's group is still choosing a leader.
     for _ in range(5):
-        cluster.cli("cert", "revoke", "stolen", "--timeout", "3s")
+        revocation = cluster.cli("cert", "revoke", "stolen", "--timeout", "3s")
         if "stolen" in cluster.cli("cert", "revoked", "--cluster", f"127.0.0.1:{PORT}").stdout:
             break
     else:
@@ -129,4 +125,7 @@ with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
     thief.kill()
 if verdict is None:
     give_up("the node neither let the caller in nor called it revoked")
+was_named = revocation.returncode == 4 and f"may still be admitted by 127.0.0.1:{PORT + 2}" in revocation.stderr
+if verdict and WAY in ("machine", "status", "stale") and not IS_CONTROL:
+    judge(not was_named, f"`cert revoke` did not name the node: {revocation.stderr}", "`cert revoke` named the node")
 judge(verdict, f"the node let in a revoked {role}", f"the node refused the revoked {role}")
