@@ -8,3 +8,4 @@ records = {Key(17, 1_798_761_600_000_000 + number, f"1Z{number}"): b"scanned" fo
 with Client(sys.argv[1], timeout=120) as client:
     client.put_many(records)
     assert list(client.scan(Key(17), Key(18))) == list(records.items())
+    assert client.get_many(records) == list(records.values())

@@ -6,7 +6,7 @@ import threading
 from collections.abc import Callable, Coroutine, Iterator
 from typing import Any
 
-from rightlink import AsyncClient, OutcomeUnknown  # type: ignore[import-not-found]  # `run` copies it into place.
+from rightlink import AsyncClient, OutcomeUnknown  # type: ignore[import-not-found, unused-ignore]
 
 loop = asyncio.new_event_loop()
 threading.Thread(target=loop.run_forever, daemon=True).start()

@@ -41,9 +41,13 @@ def work(name):
     os._exit(0)
 
 
+def read(scan, rows):
+    rows.extend(scan)
+
+
 def interrupt(_, frame):
     """Raises only inside the client, so that no row is lost between the client and the record."""
-    if is_scanning and frame.f_code.co_filename != __file__:
+    if frame.f_code is read.__code__:
         raise Interrupt
 
 
@@ -52,20 +56,17 @@ for batch in range(15):
         assert os.waitpid(child, 0)[1] == 0
 
 signal.signal(signal.SIGALRM, interrupt)
-interruptions, is_scanning = 0, False
+interruptions = 0
 for _ in range(100):
     low = Key(FIRST + random.randrange(DEPOTS - 3))
     start, rows, scan = now(), [], client.scan(low, high := Key(FIRST + DEPOTS))
     signal.setitimer(signal.ITIMER_REAL, random.uniform(0.001, 0.03))
     while True:
         try:
-            is_scanning = True
-            rows.extend(scan)
+            read(scan, rows)
             break
         except (Interrupt, Refused) as error:
             interruptions += isinstance(error, Interrupt)
-        finally:
-            is_scanning = False
     note("up/python", start, "ok", low.hex(), high.hex(), "-", *(f"{k.hex()} {v.decode()}" for k, v in rows))
 print(interruptions, "scans were interrupted", flush=True)
 os._exit(interruptions < 10)

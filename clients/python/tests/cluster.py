@@ -2,21 +2,26 @@
 
 import json
 import random
+import re
+import shutil
 import socket
 import subprocess
+import tempfile
 import time
-from collections.abc import Callable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import cached_property
 from pathlib import Path
 from typing import Any
 
-from rig import LocalCluster, output_of, pinned
+from rig import LocalCluster, forget_marks, output_of, pinned
 
-from rightlink import AsyncClient, Client, Incomplete, Key, Refused
+from rightlink import Client, Incomplete, Key, Refused
 
 PROGRAM = Path(__file__).parents[3] / "target/debug/rightlink"
 # Long enough for a busy machine with two cores. Only a hang can miss it.
 PATIENCE_S = 120
+MOST_PROXIES = 16
 
 
 def until(what: str, holds: Callable[[], object]) -> None:
@@ -53,7 +58,8 @@ def lease_ports(count: int) -> socket.socket:
 
 class Cluster(LocalCluster):
     def __init__(self, nodes: int = 3) -> None:
-        self._lease = lease_ports(nodes)
+        self._lease = lease_ports(nodes + MOST_PROXIES)
+        self.proxies: dict[str, subprocess.Popen[bytes]] = {}
         super().__init__(PROGRAM, nodes, self._lease.getsockname()[1] + 1)
 
     def secure(self) -> None:
@@ -75,10 +81,24 @@ class Cluster(LocalCluster):
     def client(self) -> Client:
         return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.needed_id)
 
-    def serving(self, client: Client | AsyncClient) -> int:
-        """The machine that the client is keeping to."""
-        machines = client._machines
-        return self.addresses.index(machines._all[machines._current].address)
+    def start_proxy(self, tls: Path | None = None) -> str:
+        """Returns the address of a new proxy, once it serves. It teaches no routes, so a relay in front of it sees every call."""
+        assert len(self.proxies) < MOST_PROXIES
+        address = f"127.0.0.1:{self.base_port + len(self.addresses) + len(self.proxies)}"
+        words = ["proxy", "--listen", address, "--cluster", f"{self.id}@{','.join(self.addresses)}"]
+        if self.tls:
+            words += ["--tls", str(tls or self.issue(f"proxy-{len(self.proxies)}", "proxy", "--host", "127.0.0.1"))]
+        self.proxies[address] = subprocess.Popen([PROGRAM, *words, *([] if self.tls else ["--trial"])], stderr=subprocess.DEVNULL)
+        with Client(address, timeout=PATIENCE_S, tls=self.tls, cluster_id=self.id) as client:
+            client.get(Key(17))
+        return address
+
+    @cached_property
+    def proxy(self) -> str:
+        return self.start_proxy()
+
+    def leader_of(self, key: bytes) -> int:
+        return self.addresses.index(self.json("locate", "--hex", key.hex())["leader"])
 
     def reach(self, nodes: Iterable[int] | None = None) -> list[str]:
         return [*super().reach(nodes), "--timeout", "60s"]
@@ -100,7 +120,42 @@ class Cluster(LocalCluster):
         self.local("up")
         until("every group is whole", lambda: self.json("status")["groups_under_replicated"] == 0)
 
+    def lose_two_disks_and_recover(self) -> None:
+        # Group 0 is the roster's, which `status` does not count.
+        every_group = ",".join(map(str, range(self.json("status")["groups"] + 1)))
+        for node in (0, 1):
+            self.kill_one(node)
+        for node in (0, 1):
+            shutil.rmtree(self.dir / f"node-{node}")
+            self.local("start", "--node", node)
+
+        def advice() -> list[str]:
+            return re.findall(rf"`rightlink (vouch --accept-loss {every_group} [^`]*)`", self.run("status"))
+
+        until("status gives the command", lambda: self.json("status")["nodes_up"] == 3 and advice())
+        rightlink(*advice()[0].split(), "--timeout", "60s")
+
+    @contextmanager
+    def rolled_back_afterwards(self) -> Iterator[None]:
+        """Takes an image of every machine, and restores them all from those when the block ends."""
+        nodes = range(len(self.addresses))
+        with tempfile.TemporaryDirectory() as image:
+            for node in nodes:
+                self.kill_one(node)
+            shutil.copytree(self.dir, image, dirs_exist_ok=True)
+            self.heal()
+            yield
+            for node in nodes:
+                self.kill_one(node)
+                shutil.rmtree(self.dir / f"node-{node}")
+            shutil.copytree(image, self.dir, dirs_exist_ok=True)
+        forget_marks(self.id)
+        self.heal()
+
     def remove(self) -> None:
+        for proxy in self.proxies.values():
+            proxy.kill()
+            proxy.wait()
         self.kill(range(len(self.addresses)))
         logs = "".join(log.read_text() for log in self.dir.glob("*.log"))
         super().remove()

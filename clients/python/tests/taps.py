@@ -1,4 +1,4 @@
-"""A relay in front of each machine, to lose one write's answer at a moment of the test's choosing."""
+"""A relay in front of each of several proxies, to lose one write's answer at a moment of the test's choosing."""
 
 import socket
 import threading
@@ -6,7 +6,7 @@ from contextlib import suppress
 
 
 class Taps:
-    """The first machine that is sent `bait` hears it, but none of its answers get back. Until `release`, the others
+    """The first proxy that is sent `bait` hears it, but none of its answers get back. Until `release`, the others
     then hear nothing, so the retry cannot come early."""
 
     def __init__(self, machines: list[str], bait: bytes) -> None:

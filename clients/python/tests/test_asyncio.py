@@ -1,19 +1,17 @@
 """The client for asyncio. It shares its rules with the blocking one, so these test its own way of calling and waiting."""
 
 import asyncio
+import gc
 import os
 import signal
 from contextlib import suppress
-from functools import partial
-from typing import Any
 
 import pytest
 from cluster import PATIENCE_S, Cluster, insist, until
 from taps import Taps
+from wiretap import Fate, Wiretap, for_value
 
 from rightlink import AsyncClient, Client, ConditionFailed, Denied, Incomplete, Invalid, Key, OutcomeUnknown, Refused, Selection
-from rightlink import store_pb2 as pb
-from rightlink._io import CALLS_AT_ONCE
 
 
 def client_of(cluster: Cluster) -> AsyncClient:
@@ -57,6 +55,9 @@ def test_the_calls_give_the_answers_and_errors_of_the_blocking_client(shared: Cl
             with pytest.raises(Incomplete) as raised:
                 await own.put_many({**records, key: bytes(70_000)})
             assert list(raised.value.failures) == [key] and await own.get(key) is None
+            await own.delete_many(list(records)[:1000])
+            await own.delete_range(Key(1, 2000), Key(2))
+            assert [row async for row in own.scan(Key(1), Key(2))] == list(records.items())[1000:2000]
 
     asyncio.run(main())
 
@@ -76,7 +77,8 @@ def test_a_certificate_is_presented_and_its_role_holds() -> None:
 
 def test_a_write_that_loses_its_machine_takes_effect_once(cluster: Cluster) -> None:
     key, first = Key(1, 1, "P"), b"the first value"
-    taps, other = Taps(cluster.addresses, bait=first), cluster.client()
+    proxies = [cluster.start_proxy() for _ in range(2)]
+    taps, other = Taps(proxies, bait=first), cluster.client()
 
     async def main() -> None:
         async with AsyncClient(taps.addresses, timeout=PATIENCE_S) as own:
@@ -84,7 +86,7 @@ def test_a_write_that_loses_its_machine_takes_effect_once(cluster: Cluster) -> N
             await asyncio.to_thread(until, "the first put is applied", lambda: other.get(key) == first)
             other.put(key, b"the second value")
             assert taps.caught is not None and not put.done()
-            cluster.kill_one(taps.caught)
+            cluster.proxies[proxies[taps.caught]].kill()
             taps.release()
             await put
 
@@ -100,7 +102,7 @@ def test_a_scan_keeps_its_place_through_cancellations_and_a_frozen_machine(clust
         async with client_of(cluster) as own:
             scan, cancelled = own.scan(), 0
             rows = [await anext(scan)]
-            cluster.send_signal(victim := cluster.serving(own), signal.SIGSTOP)
+            cluster.send_signal(cluster.leader_of(max(records)), signal.SIGSTOP)
             with suppress(StopAsyncIteration):
                 while True:
                     step = asyncio.ensure_future(anext(scan))
@@ -110,70 +112,72 @@ def test_a_scan_keeps_its_place_through_cancellations_and_a_frozen_machine(clust
                     with suppress(asyncio.CancelledError):
                         rows.append(await step)
                     rows.append(await anext(scan))
-            assert rows == list(records.items()) and cancelled and cluster.serving(own) != victim
+            assert rows == list(records.items()) and cancelled
 
     asyncio.run(main())
 
 
 def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> None:
-    records = {Key(3, time, "P"): b"cancelled" for time in range(3000)}
-    sent: list[pb.BatchRequest] = []
+    records, tap = {Key(3, time, "P"): b"cancelled" for time in range(3000)}, Wiretap(shared.proxy)
+    tap.fate_of = for_value(b"cancelled", Fate.HOLD)
 
     async def main() -> None:
-        def note(request: pb.BatchRequest, patience: float | None, batch: Any) -> Any:
-            sent.append(request)
-            if len(sent) == 3:
-                many.cancel()
-            return batch(request, patience)
-
-        async with client_of(shared) as own:
-            for machine in own._machines._all:
-                machine.batch = partial(note, batch=machine.batch)
-            own._upload.size = own._upload.most_bytes
+        async with AsyncClient(tap.address, timeout=PATIENCE_S) as own:
             many = asyncio.create_task(own.put_many(records))
+            await asyncio.to_thread(until, "several puts are on their way", lambda: len(tap.writes) > 10)
+            many.cancel()
             with pytest.raises(asyncio.CancelledError):
                 await many
             await own.put(key := Key(3, 0, "P"), b"next")
-            assert (id := sent[-1].operations[0].put.id).settled_below == id.number > 500
-            assert await own.get(key) == b"next"
+            assert (id := tap.writes[-1].write_id).settled_below == id.number > 10
+            assert all(answer.HasField("failure") for answer in tap.deliver_held())
+            assert [row async for row in own.scan(Key(3), Key(4))] == [(key, b"next")]
 
     asyncio.run(main())
 
 
-def test_calls_wait_for_room_on_the_connection_and_cancelled_ones_give_theirs_back(
-    shared: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    # However busy the computer is, no call counts as one for a dead range.
-    monkeypatch.setattr("rightlink._async_io.SET_ASIDE_AFTER_S", PATIENCE_S)
-    under_way = most = 0
-
-    async def count(request: pb.BatchRequest, patience: float | None, batch: Any) -> Any:
-        nonlocal under_way, most
-        under_way += 1
-        most = max(most, under_way)
-        try:
-            return await batch(request, patience)
-        finally:
-            under_way -= 1
-
+def test_thousands_of_calls_are_served_at_once_and_cancelled_ones_leave_nothing(shared: Cluster) -> None:
     async def main() -> None:
-        nonlocal most
         async with client_of(shared) as own:
-            for machine in own._machines._all:
-                machine.batch = partial(count, batch=machine.batch)
-            await own.get(b"absent")
             for steps in range(6):
-                tasks = [asyncio.create_task(own.get(b"absent")) for _ in range(CALLS_AT_ONCE + 10)]
+                tasks = [asyncio.create_task(own.get(b"absent")) for _ in range(500)]
                 for _ in range(steps):
                     await asyncio.sleep(0)
                 for task in tasks:
                     task.cancel()
                 await asyncio.wait(tasks)
-            most = 0
-            assert not any(await asyncio.gather(*(own.get(b"absent") for _ in range(3 * CALLS_AT_ONCE))))
+            assert not any(await asyncio.gather(*(own.get(b"absent") for _ in range(10_000))))
+            assert not own._waiter._waiting
 
     asyncio.run(main())
-    assert most == CALLS_AT_ONCE
+
+
+def test_a_client_that_is_dropped_or_closed_gives_back_its_thread_and_files(shared: Cluster) -> None:
+    def held() -> list[int]:
+        gc.collect()
+        return [len(os.listdir(f"/proc/self/{kind}")) for kind in ("task", "fd")]
+
+    async def main() -> None:
+        before, closed = held(), [shared.client() for _ in range(20)]
+        for client in closed:
+            assert client.get(b"absent") is await client_of(shared).get(b"absent") is None
+            client.close()
+        until("they are given back", lambda: all(now <= then for now, then in zip(held(), before, strict=True)))
+
+    asyncio.run(main())
+
+
+def test_two_tasks_cannot_wait_for_one_iterator() -> None:
+    async def main() -> None:
+        async with AsyncClient("127.0.0.1:1", timeout=PATIENCE_S) as own:
+            first = asyncio.ensure_future(anext(feed := own.changes()))
+            await asyncio.sleep(0)
+            with pytest.raises(RuntimeError, match="already waiting"):
+                await anext(feed)
+        with pytest.raises(Refused, match="closed"):
+            await first
+
+    asyncio.run(main())
 
 
 def test_closing_ends_other_tasks_calls_with_errors_and_cancels_none(shared: Cluster, client: Client) -> None:
@@ -184,7 +188,7 @@ def test_closing_ends_other_tasks_calls_with_errors_and_cancels_none(shared: Clu
             pass
 
     async def main() -> None:
-        async with AsyncClient(Taps(shared.addresses, bait=value).addresses, timeout=PATIENCE_S) as own:
+        async with AsyncClient(Taps([shared.proxy], bait=value).addresses, timeout=PATIENCE_S) as own:
             feed, put = asyncio.create_task(follow(own)), asyncio.create_task(own.put(key, value))
             await asyncio.to_thread(until, "the put is applied", lambda: client.get(key) == value)
         with pytest.raises(OutcomeUnknown):

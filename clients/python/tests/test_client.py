@@ -1,8 +1,6 @@
 """The package, on a cluster that is well."""
 
 import os
-import secrets
-import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
@@ -10,11 +8,8 @@ from typing import Any
 
 import pytest
 from cluster import Cluster
-from sessions import identify
 
 from rightlink import Client, Expired, Incomplete, Invalid, Key
-from rightlink._session import Session
-from rightlink.store_pb2 import WriteId
 
 
 def test_an_empty_value_is_not_a_missing_one(client: Client) -> None:
@@ -36,11 +31,12 @@ def test_python_and_the_program_mean_the_same_by_a_key(shared: Cluster, client: 
 def test_the_program_reads_an_awkward_key_back_from_its_text(shared: Cluster, client: Client) -> None:
     parcels = [rb"a\x41", b"\0\n\xff'", "\u0085/".encode()]
     last_second = datetime(9999, 12, 31, 23, 59, 59, tzinfo=timezone.utc)
-    keys = [Key(7, 1, parcel) for parcel in parcels] + [Key(7, last_second, "P")]
-    texts = [b"k", b"a/b", b"-x", b"17", b"user", b"twelve bytes"]
+    keys = [Key(7, 1, parcel) for parcel in parcels] + [Key(7, last_second, "P"), Key(7, 1 << 63, "P"), Key(7, 500_000, "P")]
+    texts = [b"k", b"a/b", b"-x", b"17", b"user", b"twelve bytes", b"fleet/van1/position"]
     for key in keys + [Key.of(text) for text in texts]:
         client.put(key, key.hex().encode())
         assert shared.run("get", key) == key.hex() + "\n"
+        assert shared.run("scan", "--from", key, "--limit", 1).split("\t")[0] == str(key)
 
 
 def test_none_is_not_taken_for_an_empty_key_or_value(client: Client) -> None:
@@ -99,41 +95,28 @@ def test_threads_share_a_client(client: Client) -> None:
     assert client.get_many(keys) == keys
 
 
-def test_a_forked_child_does_not_repeat_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
-    session, parents, childs = Session(), WriteId(), WriteId()
-    identify(session, parents, lambda: monkeypatch.setattr(os, "getpid", lambda: 0))
-    identify(session, childs, lambda: None)
-    assert childs.session != parents.session
+def test_many_keys_or_a_range_are_deleted_and_their_neighbours_stay(client: Client) -> None:
+    records = {Key(9, time, "P"): b"v" for time in range(5000)}
+    keys, too_long = list(records), Key(9, 1, bytes(2000))
+    client.put_many(records)
+    client.delete_many(iter([*keys[1:2000], keys[1], Key(9, 0, "absent")]))
+    client.delete_range(Key(9, 2001), Key(9, 4999))
+    assert [key for key, _ in client.scan(Key(9), Key(10))] == [keys[0], keys[2000], keys[4999]]
 
-
-def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A second thread writes just while the first is drawing the child's session."""
-    session, parents, firsts, seconds = Session(), WriteId(), WriteId(), WriteId()
-    draw = secrets.randbelow
-
-    def write(id: WriteId) -> None:
-        identify(session, id, lambda: None)
-
-    def draw_after_a_second_write(bound: int) -> int:
-        monkeypatch.setattr(secrets, "randbelow", draw)
-        second = threading.Thread(target=write, args=[seconds])
-        second.start()
-        second.join()
-        return draw(bound)
-
-    write(parents)
-    monkeypatch.setattr(os, "getpid", lambda: 0)
-    monkeypatch.setattr(secrets, "randbelow", draw_after_a_second_write)
-    write(firsts)
-    assert seconds.number and parents.session not in (firsts.session, seconds.session)
-    assert (firsts.session, firsts.number) != (seconds.session, seconds.number)
+    client.delete_many([])
+    client.delete_range(keys[0], keys[0])
+    client.delete_range(Key(10), Key(9))
+    with pytest.raises(Incomplete) as raised:
+        client.delete_many([too_long, keys[2000]])
+    assert {key: type(error) for key, error in raised.value.failures.items()} == {too_long: Invalid}
+    assert [key for key, _ in client.scan(Key(9), Key(10))] == [keys[0], keys[4999]]
 
 
 def test_a_scan_that_is_older_than_the_retention_is_refused(cluster: Cluster) -> None:
     cluster.run("set", "retention", "30d", "--depots", 1, "--yes")
     old, new = Key(1, datetime(2000, 1, 1, tzinfo=timezone.utc), "P"), Key(1, datetime.now(timezone.utc), "P")
     with cluster.client() as client:
-        with pytest.raises(Expired, match="retention of 30days"):
+        with pytest.raises(Expired, match="retention of 30d"):
             client.put(old, b"belt 4")
         with pytest.raises(Incomplete) as incomplete:
             client.put_many({old: b"belt 4", new: b"belt 2"})

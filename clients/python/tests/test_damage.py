@@ -56,23 +56,22 @@ def test_a_damaged_request_or_response_is_sent_again(shared: Cluster) -> None:
         async with AsyncClient(address, timeout=PATIENCE_S) as client:
             return b"".join([value async for _, value in client.scan()])
 
-    with faulty_switch(shared.addresses[0]) as address, Client(address, timeout=PATIENCE_S) as client:
+    with faulty_switch(shared.proxy) as address, Client(address, timeout=PATIENCE_S) as client:
         client.put(b"k", VALUE)
-    with faulty_switch(shared.addresses[0]) as address, Client(address, timeout=PATIENCE_S) as client:
+    with faulty_switch(shared.proxy) as address, Client(address, timeout=PATIENCE_S) as client:
         assert client.get(b"k") == VALUE
-    with faulty_switch(shared.addresses[0]) as address, Client(address, timeout=PATIENCE_S) as client:
+    with faulty_switch(shared.proxy) as address, Client(address, timeout=PATIENCE_S) as client:
         assert list(client.scan()) == [(b"k", VALUE)]
     for read in get, scan:
-        with faulty_switch(shared.addresses[0]) as address:
+        with faulty_switch(shared.proxy) as address:
             assert asyncio.run(read(address)) == VALUE
 
 
-# Before the checksum's tag come a message's length, and before that the header of its frame.
-@pytest.mark.parametrize(("offset", "bit"), [(0, 0x08), (-11, 0x40)], ids=["the tag", "the frame's type"])
-def test_damage_around_a_response_leaves_nothing_out(shared: Cluster, offset: int, bit: int) -> None:
+@pytest.mark.parametrize("offset", [1, 3, 7, 11], ids=["a far length", "a near length", "its complement", "the checksum"])
+def test_damage_around_a_response_leaves_nothing_out(shared: Cluster, offset: int) -> None:
     def damage(data: bytes) -> bytes:
-        damaged = bytearray(change_value(data))
-        damaged[data.rindex(b"\xfd\x7f", 0, data.index(VALUE)) + offset] ^= bit
+        damaged = bytearray(data)
+        damaged[offset] ^= 0x08
         return bytes(damaged)
 
     records = [(Key(depot, 1, "P"), VALUE) for depot in (7001, 7003, 7005)]
@@ -83,5 +82,5 @@ def test_damage_around_a_response_leaves_nothing_out(shared: Cluster, offset: in
         (lambda client: list(client.export(Selection(depots=[7001, 7003, 7005]))), records),
     ]
     for read, expected in reads:
-        with faulty_switch(shared.addresses[0], damage) as address, Client(address, timeout=PATIENCE_S) as client:
+        with faulty_switch(shared.proxy, damage) as address, Client(address, timeout=PATIENCE_S) as client:
             assert read(client) == expected

@@ -71,9 +71,10 @@ def test_a_dead_range_is_refused_while_the_others_serve() -> None:
             assert [result.failure.code for result in results] == codes
             assert [result.value for result in results] == [b"" if key in dead else b"before" for key in sample]
         for caller in callers:
+            deadline = caller.deadline(healthy[0])
             trailers = REFUSED | {"rightlink-cause": "RANGE_DOWN"}
-            assert failure(lambda: caller.call("Delete", key=dead[0])) == (StatusCode.UNAVAILABLE, trailers)
-            results = caller.call("Batch", operations=[{"put": {"key": key}} for key in sample]).results
+            assert failure(lambda: caller.call("Delete", key=dead[0], deadline=deadline)) == (StatusCode.UNAVAILABLE, trailers)
+            results = caller.call("Batch", operations=[{"put": {"key": key}} for key in sample], deadline=deadline).results
             assert [result.failure.refused for result in results] == [key in dead for key in sample]
             assert [result.failure.code for result in results] == codes
 

@@ -19,7 +19,8 @@ from rightlink import Client, Key, OutcomeUnknown, Refused
 def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cluster) -> None:
     """Rule 8: the first put loses its answer, a second is acknowledged, the leaf splits, the first comes again."""
     key, first = Key(1, 500, "P"), b"the first value"
-    taps, other = Taps(cluster.addresses, bait=first), cluster.client()
+    proxies = [cluster.start_proxy() for _ in range(2)]
+    taps, other = Taps(proxies, bait=first), cluster.client()
     with Client(taps.addresses, timeout=PATIENCE_S) as client, ThreadPoolExecutor() as threads:
         put = threads.submit(client.put, key, first)
         until("the first put is applied", lambda: other.get(key) == first)
@@ -27,7 +28,7 @@ def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cl
         other.put_many({Key(1, time, "neighbour"): b"" for time in range(1000)})
         until("the leaf has split", lambda: cluster.json("check")["leaves"] > 10)
         assert taps.caught is not None and not put.done()
-        cluster.kill_one(taps.caught)
+        cluster.proxies[proxies[taps.caught]].kill()
         taps.release()
         put.result()
     assert len(taps.sightings) > 1, "the put was sent to a second machine"
@@ -66,7 +67,7 @@ def test_no_write_is_lost_or_repeated_while_machines_die_and_freeze(cluster: Clu
         try:
             await_progress()
             for depot, freezes in zip(depots, itertools.cycle([False, True])):
-                victim = cluster.serving(writers[depot])
+                victim = cluster.leader_of(Key(depot, 1 << 40))
                 if freezes:
                     cluster.send_signal(victim, signal.SIGSTOP)
                     await_progress()
@@ -89,19 +90,17 @@ def test_a_scan_carries_on_through_another_machine(cluster: Cluster, reverse: bo
     insist(client, records)
     scan = client.scan(reverse=reverse, limit=590)
     rows = list(itertools.islice(scan, 10))
-    victim = cluster.serving(client)
-    cluster.send_signal(victim, fault)
+    cluster.send_signal(cluster.leader_of(Key(1, 300)), fault)
     assert rows + list(scan) == sorted(records.items(), reverse=reverse)[:590]
-    assert cluster.serving(client) != victim, "the first machine had not sent everything"
 
 
 def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster: Cluster) -> None:
     client, key = cluster.client(), Key(2, 1, "refused")
     records = {Key(1, time, "P"): bytes(65_536) for time in range(600)}
     insist(client, records)
-    survivor = cluster.serving(client)
+    survivor = cluster.leader_of(min(records))
     caller = plain(cluster.addresses[survivor])
-    scan, pages = client.scan(), caller.call("Scan")
+    scan, pages, deadline = client.scan(), caller.call("Scan"), caller.deadline(key)
     rows, last_page = [next(scan)], next(pages)
     for node in {0, 1, 2} - {survivor}:
         cluster.kill_one(node)
@@ -116,7 +115,7 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
     # Empty pages are not sent, so it may have stopped beyond the last page's cursor, but not beyond a record.
     assert stopped_at >= arrived[-1].cursor
     assert [row.key for page in arrived for row in page.rows] == [each for each in records if each < stopped_at]
-    assert failure(lambda: caller.call("Put", key=key)) == (StatusCode.UNAVAILABLE, cut_off)
+    assert failure(lambda: caller.call("Put", key=key, deadline=deadline)) == (StatusCode.UNAVAILABLE, cut_off)
     with pytest.raises(Refused, match="Nothing was changed"):
         Client(cluster.addresses, timeout=5).put(key, b"")
 
@@ -126,7 +125,7 @@ def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster
 
 def test_a_write_is_unknown_only_if_it_may_have_been_sent(cluster: Cluster) -> None:
     key, value = Key(1, 1, "P"), b"its answer is lost"
-    taps = Taps(cluster.addresses, bait=value)
+    taps = Taps([cluster.proxy], bait=value)
     with pytest.raises(OutcomeUnknown):
         Client(taps.addresses, timeout=8).put(key, value)
     until("it shows that the write was made", lambda: cluster.client().get(key) == value)
@@ -137,12 +136,9 @@ def test_a_write_is_unknown_only_if_it_may_have_been_sent(cluster: Cluster) -> N
         Client(cluster.addresses, timeout=1).put(key, value)
 
 
-def test_a_call_leaves_a_frozen_machine_without_waiting_for_its_deadline(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The first attempt may take all of the call's time, so only an unanswered ping can end it."""
-    monkeypatch.setattr("rightlink._machines.FIRST_PATIENCE_S", PATIENCE_S)
-    client, key = Client(cluster.addresses, timeout=PATIENCE_S), Key(1, 1, "P")
+def test_a_call_leaves_a_frozen_machine_without_waiting_for_its_deadline(cluster: Cluster) -> None:
+    client, key = Client(cluster.addresses, timeout=3 * PATIENCE_S), Key(1, 1, "P")
     client.put(key, b"value")
-    cluster.send_signal(cluster.serving(client), signal.SIGSTOP)
-    assert client.get(key) == b"value"
+    cluster.send_signal(cluster.leader_of(key), signal.SIGSTOP)
+    with ThreadPoolExecutor() as threads:
+        assert threads.submit(client.get, key).result(PATIENCE_S) == b"value"

@@ -1,4 +1,4 @@
-"""The change feed, from Python and so over gRPC."""
+"""The change feed."""
 
 import signal
 from collections.abc import Iterable
@@ -60,6 +60,6 @@ def test_a_follower_outlasts_its_machine(cluster: Cluster, fault: signal.Signals
         records = (record for update in client.changes(follow=True) for record in update.records)
         for time in range(10, 0, -1):
             if time == 5:
-                cluster.send_signal(cluster.serving(client), fault)
+                cluster.send_signal(cluster.leader_of(Key(1)), fault)
             revision = client.put(Key(1, time, "P"), b"v")
             assert next(records) == (Key(1, time, "P"), b"v", revision)

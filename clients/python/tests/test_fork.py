@@ -1,24 +1,24 @@
-"""A forked child works, or says why it cannot."""
+"""A forked child works, under a session of its own, and leaves its parent's calls alone."""
 
+import asyncio
 import gc
 import multiprocessing
-import socket
+import subprocess
+import sys
 import threading
-import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from cluster import PATIENCE_S, Cluster
+from cluster import PATIENCE_S, Cluster, until
+from wiretap import Fate, Wiretap, for_value, value_of
 
-from rightlink import Client, Invalid, Key, Refused
-from rightlink._fork import between_forks, require_unspoilt
-from rightlink._shield import shielded
+from rightlink import AsyncClient, Client, Invalid, Key
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 
 
-def exit_code_of(work: Callable[[], None]) -> int | None:
+def exit_code_of(work: Callable[[], object]) -> int | None:
     child = multiprocessing.get_context("fork").Process(target=work)
     child.start()
     child.join(PATIENCE_S)
@@ -26,9 +26,7 @@ def exit_code_of(work: Callable[[], None]) -> int | None:
     return child.exitcode
 
 
-def test_workers_are_served_beside_their_parents_calls_and_open_scan(
-    shared: Cluster, client: Client, capfd: pytest.CaptureFixture[str]
-) -> None:
+def test_workers_are_served_beside_their_parents_calls_and_open_scan(shared: Cluster, client: Client) -> None:
     records = {Key(1, micros, "p"): b"x" * 60_000 for micros in range(60)}
     client.put_many(records)
     scan, stop = client.scan(), threading.Event()
@@ -40,7 +38,11 @@ def test_workers_are_served_beside_their_parents_calls_and_open_scan(
 
     def work() -> None:
         with shared.client() as own:
-            assert own.get(key) == value
+            assert own.get(key) == client.get(key) == value
+        with pytest.raises(Invalid, match="across a fork"):
+            list(scan)
+        client.close()
+        gc.collect()
 
     with ThreadPoolExecutor() as pool:
         readers = [pool.submit(read) for _ in range(4)]
@@ -48,70 +50,53 @@ def test_workers_are_served_beside_their_parents_calls_and_open_scan(
         stop.set()
     assert codes == [0] * 8 and [reader.exception() for reader in readers] == [None] * 4
     assert dict([(key, value), *scan]) == records
-    # A crash is rare, but gRPC says this at every fork that could cause one.
-    assert "skipping fork() handlers" not in capfd.readouterr().err
 
 
-def test_a_child_is_refused_if_a_call_outlasted_the_wait_for_it(shared: Cluster, client: Client) -> None:
-    begun, end = threading.Event(), threading.Event()
-
-    def hang() -> None:
-        begun.set()
-        end.wait()
-
-    def work() -> None:
-        with pytest.raises(Invalid, match="fork.*spawn"):
-            shared.client()
-        with pytest.raises(Invalid, match="fork.*spawn"):
-            client.put(b"key", b"value")
-        client.close()
-
-    threading.Thread(target=shielded, args=[hang]).start()
-    begun.wait()
-    code = exit_code_of(work)
-    end.set()
-    assert code == 0 and client.get(b"key") is None
-
-
-def test_a_fork_does_not_wait_for_the_measuring_of_a_hung_machines_link() -> None:
-    with socket.create_server(("127.0.0.1", 0)) as hung, Client(f"127.0.0.1:{hung.getsockname()[1]}", timeout=0.5) as client:
-        with pytest.raises(Refused):
-            client.get(b"key")
-        waits = []
-        for _ in range(3):
-            time.sleep(0.3)
-            began = time.monotonic()
-            assert exit_code_of(require_unspoilt) == 0
-            waits.append(time.monotonic() - began)
-        assert min(waits) < 1
+# Only after Python's own fork can a child start threads.
+@pytest.mark.parametrize("fork, each", [("os.fork", "ThreadPoolExecutor(8).map"), ("ctypes.PyDLL(None).fork", "map")])
+def test_no_thread_of_a_child_repeats_its_parents_ids(shared: Cluster, fork: str, each: str) -> None:
+    tap = Wiretap(shared.proxy)
+    program = f"""
+import ctypes, os
+from concurrent.futures import ThreadPoolExecutor
+from rightlink import Client, Key
+client, keys = Client({tap.address!r}, timeout={PATIENCE_S}), [Key(2, micros, "p") for micros in range(8)]
+client.put_many(dict.fromkeys(keys, b"parent"))
+if (child := {fork}()) == 0:
+    list({each}(client.put, keys, [b"child"] * 8))
+    os._exit(0)
+os.waitpid(child, 0)
+client.put(keys[0], b"parent")
+assert client.get_many(keys) == [b"parent"] + [b"child"] * 7
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE_S)
+    parents, childs = ({write.write_id.session for write in tap.writes if value_of(write) == who} for who in (b"parent", b"child"))
+    assert len(parents) == len(childs) == 1 and parents != childs
 
 
-def test_a_call_may_end_while_the_garbage_collector_interrupts_a_look_at_the_calls() -> None:
-    class Call:
-        """Lasts until it is collected."""
+def test_a_fork_neither_waits_for_a_call_nor_disturbs_it(shared: Cluster) -> None:
+    tap, key = Wiretap(shared.proxy), Key(3, 1, "p")
+    tap.fate_of = for_value(b"parent", Fate.HOLD)
+    with Client(tap.address, timeout=PATIENCE_S) as client, ThreadPoolExecutor() as threads:
+        put = threads.submit(client.put, key, b"parent")
+        until("the put is on its way", lambda: tap.writes)
+        assert exit_code_of(lambda: client.put(key, b"child")) == 0
+        assert client.get(key) == b"child" and not put.done()
+        tap.fate_of = lambda _: Fate.PASS
+        put.result()
+        assert client.get(key) == b"parent"
 
-        def __init__(self) -> None:
-            self.cycle, self.steps = self, (steps := threading.Barrier(2))
-            self.thread = threading.Thread(target=between_forks, args=[lambda: [steps.wait(), steps.wait()]], daemon=True)
-            self.thread.start()
-            steps.wait()
 
-        def __del__(self) -> None:
-            self.steps.wait()
-            self.thread.join()
+def test_an_async_client_serves_its_parent_across_a_fork_and_refuses_the_child(shared: Cluster) -> None:
+    async def main() -> None:
+        def work() -> None:
+            with pytest.raises(Invalid, match="across a fork"):
+                client.get(b"absent").send(None)
 
-    thresholds = gc.get_threshold()
-    try:
-        for allocations in range(5):
-            gc.collect()
-            gc.set_threshold(0)
-            for _ in range(50):
-                Call()
-            # Python would otherwise reuse a dictionary, and not collect.
-            held: list[object] = [{} for _ in range(100)]
-            gc.set_threshold(gc.get_count()[0] + allocations)
-            require_unspoilt()
-            held.clear()
-    finally:
-        gc.set_threshold(*thresholds)
-        gc.collect()
+        async with AsyncClient(shared.addresses, timeout=PATIENCE_S) as client:
+            lookups = asyncio.gather(*(client.get(b"absent") for _ in range(100)))
+            await asyncio.sleep(0)
+            assert exit_code_of(work) == 0
+            assert await lookups == [None] * 100
+
+    asyncio.run(main())

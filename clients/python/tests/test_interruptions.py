@@ -1,24 +1,24 @@
 """A call is interrupted by a signal's handler, or by another thread that closes the client."""
 
-import gc
+import ctypes
 import itertools
+import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import Any
 
 import pytest
 from cluster import PATIENCE_S, Cluster, until
-from sessions import identify
 from taps import Taps
+from wiretap import Fate, Wiretap, for_value, value_of
 
-from rightlink import Client, Invalid, Key, OutcomeUnknown, Refused, _blocking_io, _pages, _scan
-from rightlink import store_pb2 as pb
-from rightlink._session import Session
+from rightlink import Client, Incomplete, Key, OutcomeUnknown, Refused, Selection
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -29,53 +29,65 @@ class Interruption(BaseException):
 
 def records_of(depot: int) -> dict[Key, bytes]:
     """Returns enough records for several pages."""
-    return {Key(depot, time, "P"): bytes(60_000) for time in range(20)}
+    return {Key(depot, micros, "P"): bytes(60_000) for micros in range(20)}
 
 
-@pytest.mark.parametrize("fault", ["a page is lost in an interruption", "the stream ends early"])
-def test_a_scan_is_complete_only_when_its_pages_say_so(client: Client, fault: str) -> None:
-    records = records_of(1)
-    client.put_many(records)
-
-    def spoil(stream: Iterator[pb.ScanResponse]) -> Iterator[pb.ScanResponse]:
-        yield next(stream, pb.ScanResponse())
-        if next(stream, None) and "interruption" in fault:
+@contextmanager
+def interrupting_every(seconds: float, may_strike: Callable[[], object]) -> Iterator[None]:
+    def interrupt(*_: Any) -> None:
+        if may_strike():
             raise Interruption
 
-    for machine in client._machines._all:
-        machine.scan = lambda rest, patience, scan=machine.scan: spoil(scan(rest, patience))  # type: ignore[misc]
-    scan, rows = client.scan(Key(1), Key(2)), []
-    for _ in records:
-        with suppress(Interruption):
-            for row in scan:
-                rows.append(row)
-    assert [key for key, _ in rows] == list(records)
+    before = signal.signal(signal.SIGALRM, interrupt)
+    signal.setitimer(signal.ITIMER_REAL, seconds, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, before)
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_a_scan_keeps_its_place_wherever_it_is_interrupted(client: Client) -> None:
-    """Python runs a signal's handler as a function begins. Each such moment of a scan is tried in turn."""
+@pytest.mark.parametrize("kind", ["scan", "export", "changes"])
+def test_an_iterator_keeps_its_place_when_a_signal_ends_its_wait(shared: Cluster, client: Client, kind: str) -> None:
+    records, proxy = records_of(1), shared.proxies[shared.proxy]
+    client.put_many(records)
+    own, items, armed = Client(shared.proxy, timeout=PATIENCE_S), list[Any](), list[bool]()
+    iterator = own.export(Selection(depots=[1])) if kind == "export" else getattr(own, kind)(Key(1), Key(2))
+    # The others read ahead, and might then have nothing to wait for.
+    items.extend(itertools.islice(iterator, kind == "scan"))
+    proxy.send_signal(signal.SIGSTOP)
+    with interrupting_every(0.05, lambda: armed and armed.pop()):
+        for _ in range(3):
+            with suppress(Interruption):
+                armed.append(True)
+                items.extend(iterator)
+    proxy.send_signal(signal.SIGCONT)
+    items.extend(iterator)
+    rows = [record for update in items for record in update.records] if kind == "changes" else items
+    assert sorted(row[0] for row in rows) == list(records) and not armed
+
+
+@pytest.mark.parametrize("kind", ["scan", "changes"])
+def test_an_iterator_keeps_its_place_wherever_it_is_interrupted(client: Client, kind: str) -> None:
+    """Python runs a signal's handler as a function begins or a built-in one returns. Each such moment is tried in turn."""
     records = records_of(2)
     client.put_many(records)
-    moment = calls = 0
+    made, items = list[Iterator[Any]](), list[Any]()
 
-    def interrupt(frame: FrameType, *_: Any) -> None:
-        nonlocal calls
-        if frame.f_back and frame.f_back.f_code.co_filename in (_scan.__file__, _pages.__file__, _blocking_io.__file__):
-            calls += 1
-            if calls == moment:
-                raise Interruption
+    def read() -> None:
+        made.clear()
+        items.clear()
+        made.append(getattr(client, kind)(Key(2), Key(3)))
+        items.extend(made[0])
 
-    while moment <= calls:
-        moment, calls = moment + 1, 0
-        scan, rows = client.scan(Key(2), Key(3), limit=18), []
-        sys.settrace(interrupt)
-        with suppress(Interruption):
-            for row in scan:
-                rows.append(row)
-        sys.settrace(None)
-        assert [key for key, _ in rows + list(scan)] == list(records)[:18], f"interrupted at call {moment}"
-    assert moment > 18
+    checked = 0
+    for _ in interruptions_of(read, fewest_moments=5):
+        if made and items:
+            items.extend(made[0])
+            rows = [record for update in items for record in update.records] if kind == "changes" else items
+            assert sorted(row[0] for row in rows) == list(records)
+            checked += 1
+    assert checked
 
 
 @pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
@@ -109,12 +121,21 @@ def test_a_client_serves_every_thread_wherever_its_first_calls_were_interrupted(
         client.close()
         if calls_left > 0:
             break
-    assert moment > 20
+    assert moment > 5
+
+
+def test_a_signal_ends_a_loop_in_c_over_pages_that_come_quickly(client: Client) -> None:
+    client.put_many({Key(9, micros, "P"): bytes(60_000) for micros in range(200)})
+    scan, rows = client.scan(Key(9), Key(10)), list[object]()
+    with pytest.raises(Interruption), interrupting_every(PATIENCE_S, lambda: True):
+        # This runs no Python code, which would look for signals itself.
+        rows.extend(itertools.chain(map(getattr(ctypes.CDLL(None), "raise"), [signal.SIGALRM.value]), scan))
+    assert len(rows) < 10
 
 
 def test_closing_a_client_leaves_a_write_in_flight_unknown_and_refuses_later_calls(shared: Cluster) -> None:
     key, value = Key(3, 1, "P"), b"its answer is held back"
-    client = Client(Taps(shared.addresses, bait=value).addresses, timeout=PATIENCE_S)
+    client = Client(Taps([shared.proxy], bait=value).addresses, timeout=PATIENCE_S)
     with ThreadPoolExecutor() as threads, shared.client() as reader:
         put = threads.submit(client.put, key, value)
         until("the put is applied", lambda: reader.get(key) == value)
@@ -152,42 +173,76 @@ def interruptions_of(work: Callable[[], object], fewest_moments: int = 20) -> It
             return
 
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_the_next_write_shuts_out_one_that_was_interrupted_anywhere(client: Client) -> None:
-    key = Key(5, 1, "P")
-    ids: list[pb.WriteId] = []
+def test_the_next_write_shuts_out_one_that_was_interrupted_anywhere(shared: Cluster) -> None:
+    key, tap = Key(5, 1, "P"), Wiretap(shared.proxy)
+    with Client(tap.address, timeout=PATIENCE_S) as client:
+        client.put(key, b"first")
+        for _ in interruptions_of(lambda: client.put(key, b"interrupted"), fewest_moments=5):
+            client.put(key, b"next")
+            assert (id := tap.writes[-1].write_id).settled_below == id.number
+            assert client.get(key) == b"next"
 
-    def note(request: pb.BatchRequest) -> pb.BatchRequest:
-        ids.extend(operation.put.id for operation in request.operations if operation.put.value == b"next")
-        return request
 
-    for machine in client._machines._all:
-        machine.batch = lambda request, patience, batch=machine.batch: batch(note(request), patience)  # type: ignore[misc]
-    client.put(key, b"first")
-    for _ in interruptions_of(lambda: client.put(key, b"interrupted")):
+def test_a_signal_ends_a_write_which_the_next_shuts_out_and_that_of_another_thread_goes_on(shared: Cluster) -> None:
+    key, others_key, tap = Key(7, 1, "P"), Key(7, 2, "P"), Wiretap(shared.proxy)
+
+    def interrupt_put(client: Client) -> None:
+        tap.writes.clear()
+        armed = [True]
+        with pytest.raises(Interruption):
+            with interrupting_every(0.01, lambda: b"interrupted" in map(value_of, tap.writes) and armed and armed.pop()):
+                client.put(key, b"interrupted")
+
+    with Client(tap.address, timeout=PATIENCE_S) as client, ThreadPoolExecutor() as threads:
+        tap.fate_of = for_value(b"interrupted", Fate.HOLD)
+        interrupt_put(client)
         client.put(key, b"next")
-        assert ids[-1].settled_below == ids[-1].number
+        assert {answer.HasField("failure") for answer in tap.deliver_held()} == {True}
         assert client.get(key) == b"next"
 
+        tap.fate_of = lambda write: Fate.PASS if value_of(write) == b"next" else Fate.HOLD
+        other = threads.submit(client.put, others_key, b"patient")
+        until("the other put is on its way", lambda: value_of(tap.writes[-1]) == b"patient")
+        interrupt_put(client)
+        client.put(key, b"next")
+        tap.fate_of = lambda _: Fate.PASS
+        assert other.result() and client.get(others_key) == b"patient"
 
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_any_thread_can_collect_what_an_interrupted_failure_leaves(client: Client) -> None:
-    """A stream's error has a lock, which its finalizer takes on whichever thread the garbage collector runs."""
 
-    def fail() -> None:
-        with pytest.raises(Invalid):
-            next(client.scan(bytes(5000)))
+def test_closing_a_client_tells_what_became_of_each_of_many_writes(shared: Cluster, client: Client) -> None:
+    records, tap = {Key(8, micros, "P"): b"v" for micros in range(5000)}, Wiretap(shared.proxy)
+    tap.fate_of = lambda write: Fate.PASS if write.write_id.number <= 10 else Fate.MUTE
+    own = Client(tap.address, timeout=PATIENCE_S)
+    with ThreadPoolExecutor() as threads:
+        many = threads.submit(own.put_many, records)
+        until("some puts are unanswered", lambda: client.count(Selection(depots=[8])) > 20)
+        own.close()
+        assert isinstance(error := many.exception(), Incomplete)
+    stored = dict(client.scan(Key(8), Key(9)))
+    refused = {key for key, each in error.failures.items() if isinstance(each, Refused)}
+    assert refused and not refused & stored.keys() and records.keys() - error.failures.keys() <= stored.keys()
 
-    fail()
-    gc.disable()
-    try:
-        assert sum(1 for _ in interruptions_of(fail))
-        collector = threading.Thread(target=gc.collect, daemon=True)
-        collector.start()
-        collector.join(PATIENCE_S)
-    finally:
-        gc.enable()
-    assert not collector.is_alive()
+
+def test_ctrl_c_ends_a_program_whose_calls_would_wait_for_long() -> None:
+    program = """
+import threading
+from rightlink import Client
+client = Client("127.0.0.1:1", timeout=480)
+for _ in range(4):
+    threading.Thread(target=client.get, args=[b"key"], daemon=True).start()
+try:
+    print(flush=True)
+    client.put_many({b"key": b"value"})
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+    pipes: dict[str, Any] = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    handling = "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)"
+    with subprocess.Popen([sys.executable, "-c", handling + program], **pipes) as child:
+        assert child.stdout and child.stdout.readline()
+        time.sleep(0.2)
+        child.send_signal(signal.SIGINT)
+        assert child.communicate(timeout=PATIENCE_S) == ("interrupted\n", "") and child.returncode == 0
 
 
 def test_a_program_ends_although_a_finalizer_closes_a_client_with_a_scan_open(shared: Cluster, client: Client) -> None:
@@ -201,25 +256,3 @@ half_read = rows()
 next(half_read)
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE_S)
-
-
-def test_an_interrupted_write_does_not_settle_that_of_another_thread() -> None:
-    session = Session()
-    numbers = session._numbers
-    others: dict[int, bool] = {}
-
-    class ContendedLock:
-        """As soon as it is released, another thread takes the next number, for a write that stays in flight."""
-
-        def __enter__(self) -> None:
-            pass
-
-        def __exit__(self, *_: object) -> None:
-            # Operators call nothing, so they are not interrupted.
-            numbers.unsettled |= {numbers.next}
-            others[numbers.next] = True
-            numbers.next += 1
-
-    numbers.lock = ContendedLock()  # type: ignore[assignment]
-    assert sum(1 for _ in interruptions_of(lambda: identify(session, pb.WriteId(), list), fewest_moments=5))
-    assert others and numbers.unsettled == set(others)

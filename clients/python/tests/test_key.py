@@ -22,7 +22,8 @@ def test_bounds_sort_before_the_keys_that_begin_with_them() -> None:
 
 def test_any_key_can_be_shown() -> None:
     keys = [Key(17), Key(17, 0), Key(17, EIGHT, b"\xff"), Key(17, 1 << 63, "P"), Key.of(b"k")]
-    texts = ["17", "17/1970-01-01T00:00:00Z", r"17/2027-01-01T08:00:00.000001Z/\xff", f"17/{1 << 63}/P", "k"]
+    undated = r"\x00\x00\x00\x11\x80" + 7 * r"\x00" + "P"
+    texts = ["17", "17/1970-01-01T00:00:00Z", r"17/2027-01-01T08:00:00.000001Z/\xff", undated, "k"]
     assert list(map(repr, keys)) == [f"<Key {text}>" for text in texts]
     assert list(map(str, keys)) == [r"\x00\x00\x00\x11", r"\x00\x00\x00\x11" + 8 * r"\x00", *texts[2:]]
 
@@ -31,3 +32,26 @@ def test_any_key_can_be_shown() -> None:
 def test_what_cannot_be_a_key_is_an_error(depot: int, time: datetime | int | None) -> None:
     with pytest.raises(ValueError):
         Key(depot, time, "P")
+
+
+def test_text_is_not_taken_for_a_scan() -> None:
+    key = Key.of(b"fleet/van1/position")
+    assert (str(key), repr(key)) == (r"fleet\x2fvan1\x2fposition", r"<Key fleet\x2fvan1\x2fposition>")
+    for field in ["depot", "time", "micros", "parcel"]:
+        with pytest.raises(ValueError, match="is text"):
+            getattr(key, field)
+    depot, micros = int.from_bytes(key[:4], "big"), int.from_bytes(key[4:12], "big")
+    with pytest.raises(ValueError, match="spell text"):
+        Key(depot, micros, "osition")
+    assert Key(depot).depot == Key(depot, EIGHT, "P").depot == depot
+
+
+def test_a_key_is_read_back_from_its_text() -> None:
+    assert Key.parse("17/2027-01-01T09:00:00.000001+01:00/1Z9") == Key(17, EIGHT, "1Z9")
+    assert (Key.parse("17"), Key.parse_bound("17")) == (b"17", Key(17))
+    assert Key.parse_bound("17/2027-01-01") == Key(17, EIGHT.date())
+    for key in [Key(17), Key(17, 0), Key(17, EIGHT, b"\xff/"), Key(17, 1 << 63, "P"), Key.of(b"a/b"), Key.of(b"17"), Key.of(b"")]:
+        assert Key.parse(str(key)) == Key.parse_bound(str(key)) == key and type(Key.parse(str(key))) is Key
+    for text in ["17/noon/P", "17/2027-01-01T08:00:00Z", "fleet/van1/position"]:
+        with pytest.raises(ValueError, match="is not a"):
+            Key.parse(text)

@@ -3,55 +3,38 @@
 import json
 import time
 from functools import partial
-from typing import Any
 
 import grpc
 import pytest
 from cluster import Cluster, insist
-from plain import REFUSED, Plain, failure, plain
+from plain import REFUSED, Plain, failure, plain, refused_as
+from wiretap import Fate, Wiretap, for_value
 
 from rightlink import Client, Key, OutcomeUnknown, Refused
 from rightlink import store_pb2 as pb
-from rightlink._machine import Machine
-from rightlink._setbacks import CallFailed
-
-
-def give_up_put(cluster: Cluster, key: Key) -> pb.BatchRequest:
-    """Returns the request of a put that has timed out while the network kept it back."""
-    held, call = [], Machine.call
-
-    async def hold(machine: Machine, method: Any, request: Any, patience: float) -> Any:
-        if not isinstance(request, pb.BatchRequest):
-            return await call(machine, method, request, patience)
-        held.append(pb.BatchRequest.FromString(request.SerializeToString()))
-        raise CallFailed(pb.Failure(code=grpc.StatusCode.UNAVAILABLE.value[0], message="no answer"))
-
-    with pytest.MonkeyPatch.context() as patch, cluster.client() as client:
-        insist(client, {key: b"first"})
-        patch.setattr(Machine, "call", hold)
-        patch.setattr(client, "_timeout", 1.0)
-        ends_at = time.monotonic() + 1.0
-        with pytest.raises(OutcomeUnknown):
-            client.put(key, b"given up")
-        time.sleep(max(0, ends_at - time.monotonic()))
-    return held[0]
 
 
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_put_that_was_given_up_does_not_replace_a_later_one(cluster: Cluster, restarts: bool) -> None:
-    key = Key(1, 1, "P")
-    with cluster.client() as client:
+    key, tap = Key(1, 1, "P"), Wiretap(cluster.proxy)
+    tap.fate_of = for_value(b"given up", Fate.HOLD)
+    with cluster.client() as client, Client(tap.address, timeout=1) as hasty:
         insist(client, {key: b"first"})
-        late = give_up_put(cluster, key)
+        # On a busy computer, the second may be over before the put is sent.
+        while not tap.writes:
+            ends_at = time.monotonic() + 1
+            with pytest.raises((OutcomeUnknown, Refused)) as raised:
+                hasty.put(key, b"given up")
+        assert raised.type is OutcomeUnknown
+        time.sleep(max(0, ends_at - time.monotonic()))
         if restarts:
             for node in range(3):
                 cluster.kill_one(node)
             cluster.heal()
         insist(client, {key: b"confirmed"})
-        fields = {field.name: value for field, value in late.ListFields()}
-        [result] = plain(cluster.addresses[0]).call("Batch", **fields).results
+        answers = tap.deliver_held()
         assert client.get(key) == b"confirmed"
-        assert result.failure.refused
+        assert answers and all(answer.HasField("failure") for answer in answers)
 
 
 def test_a_plain_caller_names_its_deadline(shared: Cluster, client: Client) -> None:
@@ -59,7 +42,7 @@ def test_a_plain_caller_names_its_deadline(shared: Cluster, client: Client) -> N
     now = caller.call("GetStamp", key=key)
     caller.call("Put", key=key, value=b"in time", deadline=pb.Deadline(not_after=now.stamp + 60_000, run=now.run))
     for lapsed in [pb.Deadline(not_after=0, run=now.run), pb.Deadline(not_after=now.stamp + 60_000, run=now.run ^ 1)]:
-        assert failure(partial(caller.call, "Delete", key=key, deadline=lapsed)) == (grpc.StatusCode.DEADLINE_EXCEEDED, REFUSED)
+        assert failure(partial(caller.call, "Delete", key=key, deadline=lapsed)) == (grpc.StatusCode.DEADLINE_EXCEEDED, refused_as("LAPSED"))
     assert client.get(key) == b"in time"
 
 
@@ -75,18 +58,12 @@ def test_a_write_that_the_library_has_repeated_is_not_called_refused(shared: Clu
 
 
 def test_a_refused_write_is_not_sent_again_too_late_to_be_answered(shared: Cluster) -> None:
-    key, call = Key(3, 1, "P"), Machine.call
+    def refuse_slowly(_: object) -> Fate:
+        time.sleep(0.4 if tap.writes else 0.5)
+        return Fate.REFUSE
 
-    async def refuse_late(machine: Machine, method: Any, request: Any, patience: float) -> Any:
-        """It refuses when nine tenths of the time have passed, as a gateway does, but its answer takes 50 ms."""
-        if not isinstance(request, pb.BatchRequest):
-            return await call(machine, method, request, patience)
-        time.sleep(max(0, min(needed := patience * 0.9 + 0.05, patience)))
-        raise CallFailed(pb.Failure(code=grpc.StatusCode.UNAVAILABLE.value[0], message="busy", refused=needed < patience))
-
-    with pytest.MonkeyPatch.context() as patch, shared.client() as client:
-        insist(client, {key: b"first"})
-        patch.setattr(Machine, "call", refuse_late)
-        patch.setattr(client, "_timeout", 2.5)
-        with pytest.raises(Refused):
-            client.put(key, b"refused")
+    tap = Wiretap(shared.proxy)
+    tap.fate_of = refuse_slowly
+    with pytest.raises(Refused), Client(tap.address, timeout=10) as client:
+        client.put(Key(3, 1, "P"), b"refused")
+    assert len(tap.writes) > 1

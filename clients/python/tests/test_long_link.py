@@ -7,7 +7,7 @@ from contextlib import suppress
 from queue import SimpleQueue
 
 import pytest
-from cluster import PATIENCE_S, Cluster, insist, rightlink, until
+from cluster import PATIENCE_S, Cluster, insist, rightlink
 
 from rightlink import Client, Key
 
@@ -52,14 +52,12 @@ def test_calls_cross_a_long_link(is_secured: bool, round_trip_s: float) -> None:
     records = {Key(1, micros, "parcel"): bytes(100) for micros in range(500)}
     with Cluster(1) as cluster:
         cluster.secure() if is_secured else cluster.up()
-        link = LongLink(cluster.addresses[0], round_trip_s)
+        link = LongLink(cluster.proxy, round_trip_s)
         with Client(link.address, timeout=PATIENCE_S / 2, tls=cluster.tls, cluster_id=cluster.needed_id) as client:
             assert client.get(Key(1)) is None
             insist(client, records)
             assert client.get_many(records) == list(records.values())
             assert dict(client.scan()) == records
-            link.round_trip_s = 0
-            until("the short timers apply again", lambda: not (client.get(Key(1)) or client._machines.current.long_round_trip_s))
 
 
 def test_a_command_crosses_a_long_link() -> None:

@@ -1,7 +1,6 @@
 """An address leads to a machine of another cluster."""
 
 import shutil
-from typing import Any
 
 import grpc
 import pytest
@@ -24,7 +23,6 @@ def test_a_client_does_not_follow_its_address_into_another_cluster() -> None:
         shutil.rmtree(cluster.dir / "node-0")
         cluster.local("up")
 
-        # The client still trusts the machine, so this write is sent, and it is the machine that refuses it.
         with pytest.raises(Refused, match=f", not {client.cluster_id}"):
             client.put(KEY, b"astray")
         with pytest.raises(Refused, match=f", not {client.cluster_id}"):
@@ -32,21 +30,9 @@ def test_a_client_does_not_follow_its_address_into_another_cluster() -> None:
         assert list(cluster.client().scan()) == []
 
 
-def test_a_probe_that_runs_out_of_time_does_not_hide_what_a_machine_said(
-    shared: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    client = Client(shared.addresses[0], timeout=3, cluster_id="0123456789abcdef")
-    health = client._machines._all[0]._channels[0].methods["Check"]
-    answers: list[Any] = []
-    probe = health.with_call
-
-    def answer_only_once(request: Any, _: float) -> Any:
-        answers.append(probe(request, -1 if answers else PATIENCE_S))
-        return answers[-1]
-
-    monkeypatch.setattr(health, "with_call", answer_only_once)
+def test_a_call_that_runs_out_of_time_does_not_hide_what_a_machine_said(shared: Cluster) -> None:
     with pytest.raises(Refused, match=", not 0123456789abcdef"):
-        client.get(KEY)
+        Client(shared.addresses[0], timeout=3, cluster_id="0123456789abcdef").get(KEY)
 
 
 def test_addresses_of_two_clusters_are_invalid_unless_the_id_says_which_is_meant() -> None:
@@ -63,12 +49,12 @@ def test_addresses_of_two_clusters_are_invalid_unless_the_id_says_which_is_meant
 
 
 def test_plain_grpc_is_told_its_cluster_and_may_name_it(shared: Cluster) -> None:
-    cluster_id, channel = shared.json("status")["cluster"], plain(shared.addresses[0]).channel
+    cluster_id, caller = shared.json("status")["cluster"], plain(shared.addresses[0])
     method = "/rightlink.store.v1.Store/Put"
-    put = channel.unary_unary(method, pb.PutRequest.SerializeToString, pb.PutResponse.FromString)
+    put = caller.channel.unary_unary(method, pb.PutRequest.SerializeToString, pb.PutResponse.FromString)
 
     def put_in(named: str) -> grpc.Call:
-        request = pb.PutRequest(key=KEY, value=named.encode())
+        request = pb.PutRequest(key=KEY, value=named.encode(), deadline=caller.deadline(KEY))
         return put.with_call(request, PATIENCE_S, (("rightlink-cluster-id", named),))[1]
 
     assert dict(put_in(cluster_id).initial_metadata())["rightlink-cluster-id"] == cluster_id

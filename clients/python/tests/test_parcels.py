@@ -1,4 +1,4 @@
-"""Lookup by parcel, from Python and so over gRPC, and from the console."""
+"""Lookup by parcel, from Python and from the console."""
 
 import json
 from urllib.request import urlopen

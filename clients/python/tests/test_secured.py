@@ -1,6 +1,7 @@
 """A cluster with TLS. The gateway asks the store as a machine, so nothing but its own checks hold a caller back."""
 
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,7 +11,7 @@ import grpc
 import pytest
 from cluster import PATIENCE_S, Cluster, rightlink, until
 from grpc import StatusCode
-from plain import REFUSED, Plain, failure, plain
+from plain import REFUSED, Plain, failure, plain, refused_as
 from taps import LossyRelay
 
 from rightlink import Client, Denied, Incomplete, Key, OutcomeUnknown, Refused
@@ -36,6 +37,8 @@ def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
     assert list(scanner.scan(Key(17), Key(18))) == [(OWN, b"changed")]
     with pytest.raises(Denied, match="gate-4"):
         next(scanner.scan(Key(17)))
+    with pytest.raises(Denied):
+        scanner.delete_range(Key(17), Key(19))
     assert secured.client().get(FOREIGN) == b"foreign"
 
 
@@ -65,7 +68,8 @@ def test_every_method_checks_the_role(secured: Cluster, role: str, method: str, 
 
 def test_a_reader_cannot_hide_a_write_among_lookups(secured: Cluster) -> None:
     caller = plain(secured.addresses[0], secured.issue("planner", "reader"), secured.id)
-    found, denied = caller.call("Batch", operations=[{"get": {"key": FOREIGN}}, {"delete": {"key": FOREIGN}}]).results
+    operations = [{"get": {"key": FOREIGN}}, {"delete": {"key": FOREIGN}}]
+    found, denied = caller.call("Batch", operations=operations, deadline=caller.deadline(FOREIGN)).results
     assert (found.value, denied.failure.code) == (b"foreign", StatusCode.PERMISSION_DENIED.value[0])
     assert secured.client().get(FOREIGN) == b"foreign"
 
@@ -94,7 +98,7 @@ def test_a_client_without_a_certificate_is_told_what_it_lacks(secured: Cluster) 
     def is_told() -> bool:
         with pytest.raises(Refused) as raised:
             Client(secured.addresses, timeout=1).get(FOREIGN)
-        return "give the client `tls`" in str(raised.value)
+        return "this machine requires TLS" in str(raised.value)
 
     # On a busy machine the second may be over before any answer has come.
     until("a machine has answered", is_told)
@@ -116,7 +120,7 @@ def test_a_secured_client_outlasts_its_machine() -> None:
         cluster.secure()
         client = cluster.client()
         client.put(OWN, b"before")
-        cluster.kill_one(cluster.serving(client))
+        cluster.kill_one(cluster.leader_of(OWN))
         client.put(OWN, b"after")
         assert client.get(OWN) == b"after"
 
@@ -163,7 +167,7 @@ def put_across_a_change(
     cluster: Cluster, key: Key, tls: Path, install: Callable[[str], object], before: str, after: str
 ) -> BaseException | None:
     """Loses a put's answer, overwrites its key and replaces the client's files. Returns how the put failed, if it did."""
-    other, relay = cluster.client(), LossyRelay(cluster.addresses[0])
+    other, relay = cluster.client(), LossyRelay(cluster.proxy)
     install(before)
     client = Client(relay.address, timeout=PATIENCE_S, tls=tls, cluster_id=cluster.id)
     client.put(key, b"before")
@@ -173,8 +177,8 @@ def put_across_a_change(
         until("the put is stored", lambda: other.get(key) == b"first")
         other.put(key, b"second")
         install(after)
-        # A client reads its files before it dials, and may just have read the old ones.
-        until("the client has read them", lambda: (tls / "cert.pem").read_bytes() in credentials_of(client))
+        # A client reads its files at most twice a second.
+        time.sleep(1)
         relay.mend()
         failed = put.exception()
     assert other.get(key) == b"second", "the put was applied twice"
@@ -182,14 +186,10 @@ def put_across_a_change(
     return failed
 
 
-def credentials_of(client: Client) -> list[bytes]:
-    return client._machines._all[0].credentials
-
-
 def test_a_caller_that_was_given_no_id_is_refused(secured: Cluster) -> None:
     key = Key(17, 0, "astray")
     caller = plain(secured.addresses[0], secured.tls)
-    assert failure(lambda: caller.call("Put", key=key, value=b"")) == (grpc.StatusCode.FAILED_PRECONDITION, REFUSED)
+    assert failure(lambda: caller.call("Put", key=key, value=b"")) == (grpc.StatusCode.FAILED_PRECONDITION, refused_as("NAMES_NO_CLUSTER"))
     for addresses in [secured.addresses[:1], secured.addresses * 2]:
         with Client(addresses, timeout=PATIENCE_S, tls=secured.tls) as client:
             with pytest.raises(Refused, match="ID@HOST:PORT") as refusal:

@@ -1,4 +1,4 @@
-"""Counts and exports, from Python and so over gRPC."""
+"""Counts and exports."""
 
 import signal
 from datetime import date, datetime, timedelta, timezone
@@ -26,7 +26,7 @@ def test_counts_and_exports_agree_and_outlast_their_machine(cluster: Cluster) ->
         assert client.count_by_hour(day) == {(2, MIDNIGHT): 60, (2, MIDNIGHT + timedelta(hours=1)): 60}
         export = client.export(Selection(since=MIDNIGHT))
         found = list(islice(export, 10))
-        cluster.send_signal(cluster.serving(client), signal.SIGKILL)
+        cluster.send_signal(cluster.leader_of(Key(2)), signal.SIGKILL)
         assert [*found, *export] == [(key, value) for key, value in records.items() if key.time >= MIDNIGHT]
 
 

@@ -43,7 +43,7 @@ def test_an_id_applies_once_through_any_machine(shared: Cluster) -> None:
     # Once it is settled, the group no longer knows what became of it.
     first.call("Delete", key=key, id=pb.WriteId(session=7, number=2, stamp=id.stamp, settled_below=2))
     late = failure(lambda: third.call("Put", key=key, value=b"1", id=id))
-    assert late == (StatusCode.UNKNOWN, {"rightlink-outcome": "unknown"})
+    assert late == (StatusCode.UNKNOWN, {"rightlink-outcome": "unknown", "rightlink-reason": "ID_TOO_OLD"})
     assert not first.call("Get", key=key).HasField("value")
 
 
@@ -58,7 +58,7 @@ def test_each_operation_of_a_batch_has_its_own_result(shared: Cluster, client: C
     caller, large = plain(shared.addresses[0]), Key(2, 0, "P")
     client.put(large, bytes(65_536))
     operations: list[Any] = [{"put": {"key": Key(2, 1, "P")}}, {}, {"get": {"key": Key(2, 2, "P")}}]
-    results = caller.call("Batch", operations=operations + [{"get": {"key": large}}] * 100).results
+    results = caller.call("Batch", operations=operations + [{"get": {"key": large}}] * 100, deadline=caller.deadline(large)).results
     codes = [result.failure.code for result in results]
     assert codes[:3] == [0, StatusCode.INVALID_ARGUMENT.value[0], 0]
     assert sorted(codes[3:]) == [0] * 48 + [StatusCode.RESOURCE_EXHAUSTED.value[0]] * 52
@@ -88,7 +88,7 @@ def test_a_machine_does_not_read_far_ahead_of_a_slow_caller(shared: Cluster, cli
     assert list(pages)[-1].rows[-1].key == Key(3, 400, "late")
 
 
-def test_reflection_shows_the_schema_that_the_package_was_made_from(shared: Cluster) -> None:
+def test_reflection_shows_the_schema_that_the_stubs_were_made_from(shared: Cluster) -> None:
     questions = [ServerReflectionRequest(list_services=""), ServerReflectionRequest(file_containing_symbol=SERVICE)]
     reflection: Any = ServerReflectionStub(grpc.insecure_channel(shared.addresses[0]))
     listing, found = reflection.ServerReflectionInfo(iter(questions), timeout=PATIENCE_S)
@@ -98,7 +98,7 @@ def test_reflection_shows_the_schema_that_the_package_was_made_from(shared: Clus
     for message in served.message_type:
         for field in message.field:
             field.ClearField("json_name")
-    assert served == FileDescriptorProto.FromString(pb.DESCRIPTOR.serialized_pb), "run clients/python/generate"
+    assert served == FileDescriptorProto.FromString(pb.DESCRIPTOR.serialized_pb), "run clients/python/install-for-tests"
 
 
 def test_a_machine_is_healthy_once_it_is_in_a_cluster() -> None:

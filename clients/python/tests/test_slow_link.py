@@ -34,14 +34,16 @@ def slow_link_to(machine: str) -> str:
     return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def test_a_scan_crosses_a_slow_link() -> None:
+def test_calls_of_many_records_cross_a_slow_link() -> None:
     records = {Key(1, micros, "parcel"): bytes(1000) for micros in range(300)}
     with Cluster(1) as cluster:
         cluster.up()
         with cluster.client() as client:
             insist(client, records)
-        with Client(slow_link_to(cluster.addresses[0]), timeout=5) as client:
+        with Client(slow_link_to(cluster.proxy), timeout=5) as client:
             assert dict(client.scan()) == records
+            assert client.get_many(records) == list(records.values())
+            client.put_many(records)
         # One page takes longer than this timeout.
-        with Client(slow_link_to(cluster.addresses[0]), timeout=2) as client:
+        with Client(slow_link_to(cluster.proxy), timeout=2) as client:
             assert dict(client.export()) == records

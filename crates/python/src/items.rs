@@ -115,6 +115,8 @@ impl Items {
     fn __next__(this: &Bound<'_, Items>) -> PyResult<Option<Py<PyAny>>> {
         let mut items = this.try_borrow_mut().map_err(|_| in_use())?;
         while let Some(mut fetch) = items.next_fetch(this.py())? {
+            // Python does not look for signals in a loop such as that of `list`, and no page may be slow enough for `wait` to.
+            this.py().check_signals()?;
             fetch.wait(this.py())?;
         }
         Ok(items.ready.pop())

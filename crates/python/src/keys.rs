@@ -25,6 +25,11 @@ pub fn show_bound(bound: &[u8]) -> String {
     ScanKey::show(bound)
 }
 
+#[pyfunction]
+pub fn is_text(key: &[u8]) -> bool {
+    rightlink_wire::is_text(key)
+}
+
 fn value_error(error: KeyError) -> PyErr {
     PyValueError::new_err(error.to_string())
 }

@@ -27,6 +27,6 @@ mod native {
         core::Core,
         fork::count_fork,
         items::{Items, Source},
-        keys::{parse_bound, parse_key, show_bound, show_key},
+        keys::{is_text, parse_bound, parse_key, show_bound, show_key},
     };
 }

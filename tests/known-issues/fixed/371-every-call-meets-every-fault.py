@@ -8,6 +8,7 @@ While the cluster serves, each must give the right answer. While it does not, ea
 # passes: frozen
 # passes: cut-off
 # passes: zone-cut-off
+# passes: one-address
 # passes: proxy-cut-off
 # passes: no-majority
 # passes: frozen-behind-a-proxy
@@ -15,7 +16,7 @@ While the cluster serves, each must give the right answer. While it does not, ea
 import asyncio
 import inspect
 import itertools
-import random
+import json
 import signal
 import subprocess
 import sys
@@ -25,7 +26,7 @@ from collections.abc import AsyncIterator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any
 
-from partitions import Site
+from partitions import OPERATOR, Site
 from rawclient import BIN
 from rightlink import AsyncClient, Client, Key, Refused, Selection
 from verdict import judge
@@ -37,7 +38,6 @@ KEY, VALUE, DEPOT = Key(17, 1_790_000_000_000_000, "1Z9"), b"belt 4", Selection(
 PROXIES = [10, 11]
 REFUSED = 3
 numbers = itertools.count()
-random.shuffle = lambda _: None  # A Python client then takes its addresses in their order.
 
 
 def new_key() -> Key:
@@ -121,23 +121,40 @@ def by_command(words: str, expected: str, asked: list[int]) -> str:
 
 
 with Site() as site:
-    nodes = list(range(9 if FAULT == "zone-cut-off" else 3))
+    nodes = list(range(9 if FAULT in ("zone-cut-off", "one-address") else 3))
+
+    def flags_of(node: int) -> list[str]:
+        return ["--zone", "abc"[3 * node // len(nodes)], "--shards", "1"]
+
     for node in nodes:
-        site.start(node, flags=["--zone", "abc"[3 * node // len(nodes)], "--shards", "1"])
+        site.start(node, flags=flags_of(node))
     site.found(0)
     for words in [("set", "parcel-index", "on"), ("put", KEY, VALUE.decode()), ("where", "1Z9")]:
         site.until(lambda words=words: site.cli(*words).returncode == 0, f"{words[0]} failed")
     asked = PROXIES if "proxy" in FAULT else nodes
-    for proxy in PROXIES if "proxy" in FAULT else []:
+    if FAULT == "one-address":
+        # The callers can reach only a machine that has no copy of the key. It is then restarted.
+        copies = json.loads(site.cli("locate", KEY, "--json").stdout)["replicas"]
+        asked = [node for node in nodes if site.address(node) not in copies][:1]
+        site.cut([OPERATOR], [node for node in nodes if node not in asked])
+
+    def start_proxy(proxy: int) -> None:
         words = [BIN, "proxy", "--listen", site.address(proxy), "--cluster", site.addresses(nodes)]
         site.running[proxy] = subprocess.Popen(words, stderr=subprocess.DEVNULL, group=5000 + proxy)
-        site.until(lambda proxy=proxy: site.cli("get", KEY, at=[proxy]).returncode == 0, "a proxy does not serve")
+        site.until(lambda: site.cli("get", KEY, at=[proxy]).returncode == 0, "a proxy does not serve")
 
+    # The Python clients can begin nowhere else: they learn of the other machines, and the second proxy starts after them.
+    if "proxy" in FAULT:
+        start_proxy(PROXIES[0])
     jobs = {}
     for (name, call), kind in itertools.product(CALLS.items(), [Client, OnLoop]):
-        client = kind(site.addresses(asked), timeout=TIMEOUT)
-        site.until(lambda client=client: by_python(CALLS["get"], client) == "right", "a client was not served at first")
+        client = kind(site.addresses(PROXIES if "proxy" in FAULT else asked[:1]), timeout=TIMEOUT)
+        # Any answer brings a stamp. With that, a write would be passed on to a machine that has just frozen, and be unknown.
+        if not (FAULT == "frozen-behind-a-proxy" and name.startswith(("put", "delete"))):
+            site.until(lambda client=client: by_python(CALLS["get"], client) == "right", "a client was not served at first")
         jobs[f"{name} by {kind.__name__}"] = (by_python, call, client)
+    if "proxy" in FAULT:
+        start_proxy(PROXIES[1])
     for words, expected in COMMANDS.items():
         # The command learns of other machines from one that is cut off.
         jobs[f"rightlink {words}"] = (by_command, words, expected, [0] if FAULT in ("cut-off", "zone-cut-off") else asked)
@@ -147,13 +164,14 @@ with Site() as site:
         "frozen": lambda: site.running[0].send_signal(signal.SIGSTOP),
         "cut-off": lambda: site.cut([0], nodes[1:]),
         "zone-cut-off": lambda: site.cut(nodes[:3], nodes[3:]),
+        "one-address": lambda: [site.kill(*asked), site.start(*asked, flags=flags_of(*asked))],
         "proxy-cut-off": lambda: site.cut(PROXIES[:1], nodes),
         "no-majority": lambda: site.kill(1, 2),
         "frozen-behind-a-proxy": lambda: [site.running[node].send_signal(signal.SIGSTOP) for node in nodes],
     }[FAULT]()
     time.sleep(0.1 if FAULT == "frozen-behind-a-proxy" else 3)
     if IS_SERVED:
-        site.until(lambda: site.cli("where", "1Z9", at=nodes[-1:]).returncode == 0, "the others do not serve")
+        site.until(lambda: site.cli("where", "1Z9", at=asked if FAULT == "one-address" else nodes[-1:]).returncode == 0, "the others do not serve")
     threads = ThreadPoolExecutor(len(jobs))
     running = {name: threads.submit(*job) for name, job in jobs.items()}
     wait(running.values(), LONGEST)

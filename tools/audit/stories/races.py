@@ -150,12 +150,12 @@ def late_imports(r):
 def python_workers(r):
     """Forked workers write from many threads, and signals interrupt scans, while machines fail."""
     if not os.environ["CLIENT_PYTHON"]:
-        return r.notes.append("skipped: there is no Python client, or no Python that can run it (--checkout, --python)")
+        return r.notes.append("skipped: no Python has the client (clients/python/install-for-tests, or --python)")
     r.found(range(4))
     r.fill(12000)
     r.load(ways=LIGHT)
     r.records.append("record-p")
-    workers = r.spawn(["env", f"PYTHONPATH={r.tools}/python", os.environ["CLIENT_PYTHON"], f"{r.tools}/check/python_workers.py", "record-p", r.address(r.members)], "python.log")
+    workers = r.spawn([os.environ["CLIENT_PYTHON"], f"{r.tools}/check/python_workers.py", "record-p", r.address(r.members)], "python.log")
     ends = time() + 120
     while workers.poll() is None and time() < ends:
         jolt(r)

@@ -25,8 +25,7 @@ from ._errors import (
 from ._feed import Feed, KeyRange, Update
 from ._key import Key
 from ._parcels import Whereabouts
-from ._records import Entry
-from ._scan import Scan
+from ._records import Entry, Scan
 from ._selection import Selection
 
 __all__ = [

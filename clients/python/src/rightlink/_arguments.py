@@ -1,4 +1,4 @@
-"""Checks of arguments that Python or protobuf would otherwise take for something that was not meant."""
+"""Checks of arguments that would otherwise be taken for something that was not meant."""
 
 import operator
 from typing import Any
@@ -11,3 +11,10 @@ def whole(name: str, number: Any) -> int:
     if isinstance(number, bool) or not hasattr(number, "__index__"):
         raise TypeError(f"{name} must be a whole number, not {number!r}")
     return operator.index(number)
+
+
+def unsigned(name: str, number: Any) -> int:
+    """Takes an integer that fits 64 bits without a sign."""
+    if not 0 <= (checked := whole(name, number)) < 1 << 64:
+        raise ValueError(f"{name} must be from 0 to {(1 << 64) - 1}, not {checked}")
+    return checked

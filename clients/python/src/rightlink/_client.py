@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
-from . import _feed, _parcels, _records, _scan, _selection
-from ._async_io import AsyncIo
-from ._blocking_io import BlockingIo, blocking, run
+from typing import TypeVar
+
+from . import _feed, _parcels, _records, _selection
 from ._handle import Handle
-from ._pages import awaited
+from ._native import Call
+from ._waiting import Waiter, awaited, blocking
+
+T = TypeVar("T")
 
 
 class Client(Handle):
@@ -17,11 +20,9 @@ class Client(Handle):
     `rightlink local up` starts, serves a client that has no id.
 
     When one machine fails, calls go on through another, and a write still takes effect at most once. `timeout` is in
-    seconds, for each call, batch or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,
+    seconds, for each key or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,
     with ca.pem, cert.pem and key.pem.
     """
-
-    _make_io = BlockingIo
 
     get = blocking(_records.get)
     lookup = blocking(_records.lookup)
@@ -29,23 +30,28 @@ class Client(Handle):
     delete = blocking(_records.delete)
     get_many = blocking(_records.get_many)
     put_many = blocking(_records.put_many)
+    delete_many = blocking(_records.delete_many)
+    delete_range = blocking(_records.delete_range)
     where = blocking(_parcels.where)
     count = blocking(_selection.count)
     count_by_depot = blocking(_selection.count_by_depot)
     count_by_hour = blocking(_selection.count_by_hour)
-    scan = _scan.scan
+    scan = _records.scan
     changes = _feed.changes
     export = _selection.export
 
     def close(self) -> None:
         """Ends other threads' calls too. A write that was sent and not yet answered raises `OutcomeUnknown`."""
-        run(self._machines.close())
+        self._core.close()
 
     def __enter__(self) -> Client:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+    async def _finish(self, call: Call[T]) -> T:
+        return call.wait()
 
 
 class AsyncClient(Handle):
@@ -54,28 +60,34 @@ class AsyncClient(Handle):
     Make it inside an event loop, whose tasks may then share it. If a write is cancelled, its outcome is unknown.
     """
 
-    _make_io = AsyncIo
-
     get = _records.get
     lookup = _records.lookup
     put = _records.put
     delete = _records.delete
     get_many = _records.get_many
     put_many = _records.put_many
+    delete_many = _records.delete_many
+    delete_range = _records.delete_range
     where = _parcels.where
     count = _selection.count
     count_by_depot = _selection.count_by_depot
     count_by_hour = _selection.count_by_hour
-    scan = awaited(_scan.scan)
+    scan = awaited(_records.scan)
     changes = awaited(_feed.changes)
     export = awaited(_selection.export)
 
     async def close(self) -> None:
         """Ends other tasks' calls too. A write that was sent and not yet answered raises `OutcomeUnknown`."""
-        await self._machines.close()
+        self._core.close()
 
     async def __aenter__(self) -> AsyncClient:
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def _prepare_to_wait(self) -> None:
+        self._waiter = Waiter()
+
+    async def _finish(self, call: Call[T]) -> T:
+        return await self._waiter.finish(call)

@@ -2,24 +2,20 @@
 
 from __future__ import annotations
 
-from collections.abc import Callable, Sequence
+import os
+from collections.abc import Sequence
 from pathlib import Path
+from typing import TypeVar
 
-from ._batch import MAX_BYTES, RESPONSE_BYTES
-from ._binding import Binding, parse_address
-from ._io import Io
-from ._machines import Machines
-from ._pace import Pace
-from ._session import Session
+from ._native import Call, Core, count_fork
 
-# Groups remember a write's id for ten minutes, and its stamp may be two minutes old.
-MAX_TIMEOUT_S = 8 * 60
+T = TypeVar("T")
+
+os.register_at_fork(after_in_child=count_fork)
 
 
 class Handle:
-    """The state of a client. Its calls are functions that take this as their first argument."""
-
-    _make_io: Callable[[], Io]
+    """The state of a client. Its calls are written once, as coroutine functions that take this and await only `_finish`."""
 
     def __init__(
         self,
@@ -31,15 +27,16 @@ class Handle:
     ) -> None:
         if not timeout > 0:
             raise ValueError(f"the timeout must be a number of seconds above zero, not {timeout}")
-        if not isinstance(cluster_id, str | None):
-            raise TypeError(f"a cluster's id must be text, not {cluster_id!r}")
-        cluster_id, hosts = parse_address(addresses, cluster_id)
-        self._machines = Machines(hosts, Path(tls) if tls else None, Binding(cluster_id), self._make_io())
-        self._session = Session()
-        self._upload, self._download = Pace(MAX_BYTES), Pace(RESPONSE_BYTES)
-        self._timeout = min(timeout, MAX_TIMEOUT_S)
+        self._prepare_to_wait()
+        self._core = Core([addresses] if isinstance(addresses, str) else list(addresses), cluster_id, timeout, tls or None)
 
     @property
     def cluster_id(self) -> str | None:
         """The cluster that this client keeps to. Unless it was given, it is `None` until a machine has answered."""
-        return self._machines.binding.cluster_id
+        return self._core.cluster_id
+
+    def _prepare_to_wait(self) -> None:
+        """Makes what `_finish` needs."""
+
+    async def _finish(self, call: Call[T]) -> T:
+        raise NotImplementedError

@@ -2,10 +2,10 @@
 
 from __future__ import annotations
 
-import re
 from collections.abc import Callable
 from datetime import date, datetime, timedelta, timezone
 
+from . import _native
 from ._arguments import whole
 
 EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
@@ -28,12 +28,25 @@ class Key(bytes):
         if parcel and (time is None or type(time) is date):
             raise ValueError("a key with a parcel needs a time")
         when = b"" if time is None else bound_micros_of(time).to_bytes(8, "big")
-        return cls.of(depot.to_bytes(4, "big") + when + (parcel.encode() if isinstance(parcel, str) else parcel))
+        key = cls.of(depot.to_bytes(4, "big") + when + (parcel.encode() if isinstance(parcel, str) else parcel))
+        if parcel and _native.is_text(key):
+            raise ValueError(f"depot {depot} and the time {time} spell text. Give the time in microseconds since 1970")
+        return key
 
     @classmethod
     def of(cls, stored: bytes) -> Key:
-        """The store takes any bytes for a key. Asking a short one for a field that it lacks is a ValueError."""
+        """The store takes any bytes for a key. Asking text or a short one for a field that it lacks is a ValueError."""
         return bytes.__new__(cls, stored if type(stored) is bytes else memoryview(stored))
+
+    @classmethod
+    def parse(cls, text: str) -> Key:
+        """Reads DEPOT/TIME/PARCEL, or text without a slash, as the `rightlink` program does. It undoes `str`."""
+        return cls.of(_native.parse_key(text))
+
+    @classmethod
+    def parse_bound(cls, text: str) -> Key:
+        """Reads what the program takes as `--from`: a key, DEPOT, DEPOT/DATE or DEPOT/TIME."""
+        return cls.of(_native.parse_bound(text))
 
     @property
     def depot(self) -> int:
@@ -50,46 +63,32 @@ class Key(bytes):
     @property
     def parcel(self) -> str:
         """Bytes that are not UTF-8 are shown as escapes. `key[12:]` has them as they are."""
+        self._refuse_text()
         return self[TIME_END:].decode(errors="backslashreplace")
 
     def _number(self, start: int, end: int) -> int:
         if len(self) < end:
             raise ValueError(f"{bytes(self)!r} is too short to be a parcel scan's key")
+        self._refuse_text()
         return int.from_bytes(self[start:end], "big")
+
+    def _refuse_text(self) -> None:
+        # A depot alone may spell text, as a bound.
+        if len(self) > DEPOT_END and _native.is_text(self):
+            raise ValueError(f"{bytes(self)!r} is text, and not a parcel scan's key")
 
     def __str__(self) -> str:
         """Text that the `rightlink` program reads as these very bytes, both as a key and as a bound.
 
-        That is DEPOT/TIME/PARCEL. A key that is too short to have a parcel is plain text, with escapes.
+        That is DEPOT/TIME/PARCEL for a scan's key, and otherwise plain text with escapes.
         """
-        if len(self) <= TIME_END:
-            # The program would take a slash for the end of a depot, digits for a depot, and a hyphen for a flag.
-            return escape(self, also=r"|/|^[-0-9]")
-        return f"{self._depot_and_time()}/{escape(self[TIME_END:])}"
+        return _native.show_key(self)
 
     def __repr__(self) -> str:
-        if len(self) == DEPOT_END:
-            return f"<Key {self.depot}>"
-        return f"<Key {self._depot_and_time() if len(self) == TIME_END else self}>"
-
-    def _depot_and_time(self) -> str:
-        try:
-            time = self.time.isoformat().replace("+00:00", "Z")
-        except OverflowError:  # A scanner's clock can be wrong by more than a datetime can say.
-            time = str(self.micros)
-        return f"{self.depot}/{time}"
+        return f"<Key {_native.show_bound(self)}>"
 
     def __reduce__(self) -> tuple[Callable[[bytes], Key], tuple[bytes]]:
         return Key.of, (bytes(self),)
-
-
-def escape(data: bytes, also: str = "") -> str:
-    """Writes as `\\xNN` each byte of a backslash, a quote, a control character or anything that is not UTF-8."""
-
-    def in_hex(found: re.Match[str]) -> str:
-        return "".join(f"\\x{byte:02x}" for byte in found[0].encode(errors="surrogateescape"))
-
-    return re.sub(r"[\\'\x00-\x1f\x7f-\x9f\udc80-\udcff]" + also, in_hex, data.decode(errors="surrogateescape"))
 
 
 def bound_micros_of(time: date | int) -> int:

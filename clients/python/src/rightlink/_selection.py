@@ -1,23 +1,17 @@
-"""Counts and exports, which outlast the machine that they began on.
-
-One response may take many pages of reading, so the timeout is for each of those.
-"""
+"""Counts and exports. The timeout is for each page that they read."""
 
 from __future__ import annotations
 
-from collections import Counter
 from collections.abc import Iterable
 from datetime import date, datetime
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
-from . import store_pb2 as pb
-from ._checks import ReceiptCheck
 from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, bound_micros_of
-from ._machine import Machine, Responses
-from ._machines import Machines
-from ._pages import Rows
-from ._receipts import span_of
+from ._records import Scan
+
+if TYPE_CHECKING:
+    from ._native import _Selected
 
 
 class Conditions(NamedTuple):
@@ -63,80 +57,34 @@ def numbers_of(depots: Iterable[int]) -> tuple[int, ...]:
     return tuple(map(int, given))
 
 
-def message_of(selection: Selection | None) -> pb.Selection | None:
-    """Returns the selection as the machines take it, or `None` if it has no depots."""
+def selected(selection: Selection | None) -> _Selected:
+    """Returns the selection as the Rust client takes it."""
     selection = Selection() if selection is None else selection
     if not isinstance(selection, Selection):
         raise TypeError(f"give a Selection, such as Selection(depots=[17]), and not {selection!r}")
-    depots = None if selection.depots is None else ",".join(str(int(depot)) for depot in selection.depots)
-    if depots == "":
-        return None
+    depots = None if selection.depots is None else ",".join(map(str, selection.depots))
     since, until = (None if when is None else bound_micros_of(when) for when in (selection.since, selection.until))
-    return pb.Selection(start=selection.start, end=selection.end, depots=depots, since=since, until=until)
+    return selection.start, selection.end, depots, since, until
 
 
-def export(client: Handle, selection: Selection | None = None) -> Export:
+def export(client: Handle, selection: Selection | None = None) -> Scan:
     """Returns the selected keys in order, with their values, as `scan` does. Several ranges are read at once."""
-    return Export(client._machines, message_of(selection), client._timeout)
-
-
-class Export(Rows[pb.Selection]):
-    def __init__(self, machines: Machines, selection: pb.Selection | None, timeout: float) -> None:
-        self._check, self._timeout = ReceiptCheck(machines), timeout
-        self._place = ((), 0, selection)
-        self._stream: Responses[pb.ExportResponse] | None = None
-
-    async def _fetch_page(self) -> None:
-        stream, self._stream = self._stream, None
-        page, stream = await self._check.read_on(stream, self._begin, self._timeout)
-        _, _, asked = self._place
-        assert asked is not None
-        rest = pb.Selection()
-        rest.CopyFrom(asked)
-        rest.start = page.cursor
-        self._place, self._stream = (page.rows, 0, rest if page.HasField("cursor") else None), stream
-
-    def _begin(self, machine: Machine, patience: float) -> Responses[pb.ExportResponse]:
-        _, _, rest = self._place
-        assert rest is not None
-        receipts = self._check.present(span_of(rest.start, rest.end))
-        return machine.stream(machine.export, pb.ExportRequest(selection=rest, receipts=receipts), patience)
+    return Scan(client._core.export(selected(selection)))
 
 
 async def count(client: Handle, selection: Selection | None = None) -> int:
     """Returns how many records an export would find. The machines count them, and send no rows."""
-    return sum(count.records for count in await _counts(client, selection, pb.CountRequest.TOTAL))
+    return sum(records for _, _, records in await client._finish(client._core.count(selected(selection), "total")))
 
 
 async def count_by_depot(client: Handle, selection: Selection | None = None) -> dict[int | None, int]:
     """Counts each depot that has records. Keys that are no parcel scan's are counted under `None`."""
-    counts: Counter[int | None] = Counter()
-    for count in await _counts(client, selection, pb.CountRequest.DEPOT):
-        counts[count.depot if count.HasField("depot") else None] += count.records
-    return dict(counts)
+    return {depot: records for depot, _, records in await client._finish(client._core.count(selected(selection), "depot"))}
 
 
 async def count_by_hour(client: Handle, selection: Selection | None = None) -> dict[tuple[int, datetime] | None, int]:
     """Counts each depot in each hour, which is named by its beginning, by the times in the keys."""
-    counts: Counter[tuple[int, datetime] | None] = Counter()
-    for count in await _counts(client, selection, pb.CountRequest.HOUR):
-        counts[(count.depot, EPOCH + count.hour * MICROSECOND) if count.HasField("depot") else None] += count.records
-    return dict(counts)
-
-
-async def _counts(client: Handle, selection: Selection | None, by: pb.CountRequest.By) -> list[pb.Count]:
-    check, rest, stream = ReceiptCheck(client._machines), message_of(selection), None
-    counts: list[pb.Count] = []
-
-    def begin(machine: Machine, patience: float) -> Responses[pb.CountResponse]:
-        assert rest is not None
-        receipts = check.present(span_of(rest.start, rest.end))
-        return machine.stream(machine.count, pb.CountRequest(selection=rest, by=by, receipts=receipts), patience)
-
-    while rest is not None:
-        response, stream = await check.read_on(stream, begin, client._timeout)
-        counts += response.counts
-        if not response.HasField("cursor"):
-            break
-        rest.start = response.cursor
-    return counts
+    return {
+        None if depot is None or hour is None else (depot, EPOCH + hour * MICROSECOND): records
+        for depot, hour, records in await client._finish(client._core.count(selected(selection), "hour"))
+    }

@@ -1,0 +1,69 @@
+# The Python client as a binding of the Rust client
+
+## The problem
+
+The Python client spoke gRPC, and had its own sessions, retries, failover, receipts, checksums and pacing: about 2,000 of its 3,147
+lines. Sixteen bugs were its alone, and every new feature had to be written twice. A lookup cost it about 500 µs, and the nodes five times
+their usual work, since a gateway stood between.
+
+## What it is now
+
+`crates/python` binds `rightlink-client` with PyO3, as one abi3 module for Python 3.10 and later. The package checks arguments and
+describes the calls. What another language would need as well went into the Rust client: `Bulk`, `Feed::into_steps`, which the gateway
+now shares, `Client::start`, `close` and `shut_out_dropped_writes`.
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Who polls a call's future | The Python caller's thread, for both clients. The client's one thread of its own has only sockets and timers | `pyo3-async-runtimes`, or any task that completes an asyncio future. Its threads take the interpreter's lock, which is unsafe while that ends, and a cancellation reaches the task only later, when the next write may have gone out |
+| How an event loop is woken | A socket pair, with the tokens of the calls that can get on | A Python thread that calls `call_soon_threadsafe`, which is one more hop for each call |
+| Forks | A runtime for each client. Every native object knows its process, and a child neither uses nor drops what it has inherited | One runtime for the process, whose threads a child lacks. Waiting for calls before a fork, as the gRPC client had to, for up to 3 s |
+| Where the crate lives | In the workspace, built with `PYO3_NO_PYTHON`, so the lints notice when the Rust client changes | A workspace of its own, whose lock file and calls would go stale unseen |
+| Calls of many keys | Single operations, in a window of bytes that follows the time of the answers | A fixed 2,000 at once, which cannot cross a link of 256 kbit/s within their timeout (bug 490) |
+
+None of the options on the right was built. The price is a wheel for each platform, none for Windows, and no way through a balancer that
+terminates HTTP/2.
+
+## Figures
+
+These are of a busy computer, with a load average of 125 to 150 on 32 cores, so trust only the ratios. `tools/measure-python --records
+100000` ran three times for each, in turns, with three nodes of a debug build and the client on the same four cores. The wheel was a release
+build. All are thousands a second. Nothing has been tuned.
+
+| | gRPC | Over Rust | gRPC, asyncio | Over Rust, asyncio |
+|---|---|---|---|---|
+| Lookups, one caller | 0.68, 0.81, 0.67 | 3.5, 3.1, 3.9 | 0.64, 0.62, 0.63 | 1.5, 2.2, 2.5 |
+| Scans of 20 | 0.58, 0.64, 0.65 | 3.5, 1.8, 1.8 | 0.52, 0.50, 0.52 | 1.6, 1.3, 2.6 |
+| `put_many` | 41, 39, 42 | 89, 65, 58 | 48, 40, 42 | 57, 69, 70 |
+| `get_many` | 80, 75, 71 | 137, 146, 180 | 79, 78, 78 | 156, 144, 134 |
+
+What to try first, none of it measured: each call passes to the client's thread and back, which a lone blocking caller could avoid by driving
+the sockets itself. `AsyncClient` registers its socket anew whenever it was idle. Each page looks up the class `Key`.
+
+## What the Rust client lacked
+
+**One reachable address.** We had guessed that it would only be slower there, since any machine forwards. With 300 scripted machines, of which
+299 dropped every packet, each new leader cost a request 10 ms. Worse, once the one connection was lost, the given address waited its turn
+behind all the others, at 100 ms each, and a put ran out its 5 s. A client is now *confined* from its first failed dial to a machine that a
+route named until the first such dial succeeds. It waits for none of those, and its given addresses have turns of their own. The put takes under
+50 ms. A setting would have been simpler, but nobody knows that they need it until the stall.
+
+**A relay before a long link.** The old test of a round trip of 1.1 s failed for good. Its relay accepts at once, as a tunnel does, so two round
+trips fell into one step of the dial, which had 2 s. After repeated failures such a step now gets up to 6 s.
+
+**Shutting out a cancelled write.** The gRPC client settled an interrupted write's id at once, so that the next write shut it out. The router kept
+it open until its attempt was answered or overdue. The binding now has it give up such writes before it takes the next call. That looks at every
+operation under way, so other users of the Rust client do not get it unasked.
+
+**The resolver's cache** was one for the process, and a child could have inherited a lookup that no thread would finish. Each process now has its
+own. We found that by reading, and no test shows it.
+
+## What we got wrong
+
+- Signals were looked for only after 20 ms without an answer. `list(client.scan())` runs no Python code, and its pages come sooner, so Ctrl-C
+  did nothing until the scan had ended. The audit's story of interrupted scans, which had interrupted none, led us to that.
+- The window first allowed 0.5 s of queueing on any link, so with a round trip of 3 s it grew by a sixth each time. It also learnt the round trip
+  only from small operations, so large records would have crossed a long link one at a time.
+- A case of bug 371 expected a put to be refused just after all machines behind a proxy had frozen. That held only because the gRPC client had to
+  fetch a stamp first. The Rust client has one from any answer, so its put is passed on, and is rightly unknown. Those clients now begin without one.
+- A relay in front of a machine sees only a client's first calls, since the client then learns the real address. The tests' relays stand in front
+  of proxies.
