@@ -15,9 +15,9 @@ use bytes::Bytes;
 use jiff::civil::Date;
 use jiff::fmt::strtime;
 use rightlink_tree::Fences;
-use rightlink_wire::{PRESENT_SECONDS, scan_fields};
+use rightlink_wire::{DEPOT_BYTES, PREFIX_BYTES, PRESENT_SECONDS, depot_and_time, scan_fields};
 
-use crate::scan_key::{DEPOT_BYTES, PREFIX_BYTES, is_number, parse_depot, to_timestamp};
+use crate::scan_key::{is_number, parse_depot, to_timestamp};
 use crate::{KeyError, ScanKey};
 
 impl ScanKey {
@@ -81,9 +81,7 @@ impl ScanKey {
         if is_text || !(DEPOT_BYTES..=PREFIX_BYTES).contains(&bound.len()) {
             return ScanKey::show_key(bound);
         }
-        let mut filled = [0; PREFIX_BYTES];
-        filled[..bound.len()].copy_from_slice(bound);
-        let ScanKey { depot, micros, .. } = ScanKey::decode(&filled).expect("it was filled up");
+        let (depot, micros) = depot_and_time(bound);
         match (bound.len(), to_timestamp(micros)) {
             (DEPOT_BYTES, _) if is_misleading(&depot.to_string()) => format!("{depot}/"),
             (DEPOT_BYTES, _) => depot.to_string(),

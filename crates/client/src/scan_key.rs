@@ -8,11 +8,9 @@ use jiff::Timestamp;
 use jiff::civil::{Date, date};
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
+use rightlink_wire::{PREFIX_BYTES, depot_and_time, depot_bound, is_text, scan_key, time_bound};
 
 use crate::key_text::{escape, unescape};
-
-pub(crate) const DEPOT_BYTES: usize = 4;
-pub(crate) const PREFIX_BYTES: usize = DEPOT_BYTES + 8;
 
 /// Stored as the depot and the time, both big-endian, then the parcel. So keys sort as their fields do.
 ///
@@ -68,31 +66,28 @@ impl ScanKey {
 
     /// The same, but refuses a scan that could not be told from a key of text. No time before the year 70,000 makes one.
     pub fn checked(depot: u32, micros: u64, parcel: impl Into<Bytes>) -> Result<ScanKey, KeyError> {
-        if rightlink_wire::is_text(&ScanKey::bound(depot, Some(micros))) {
+        if is_text(&time_bound(depot, micros)) {
             return Err(KeyError::SpellsText(depot, micros));
         }
         Ok(ScanKey::new(depot, micros, parcel))
     }
 
     pub fn encode(&self) -> Bytes {
-        [&self.depot.to_be_bytes()[..], &self.micros.to_be_bytes(), &self.parcel].concat().into()
+        scan_key(self.depot, self.micros, &self.parcel).into()
     }
 
     /// `None` if the key is too short to be a scan's. The store itself takes any bytes.
     pub fn decode(key: &[u8]) -> Option<ScanKey> {
-        let (depot, rest) = key.split_first_chunk()?;
-        let (micros, parcel) = rest.split_first_chunk()?;
-        Some(ScanKey::new(
-            u32::from_be_bytes(*depot),
-            u64::from_be_bytes(*micros),
-            Bytes::copy_from_slice(parcel),
-        ))
+        let ((depot, micros), parcel) = (depot_and_time(key), key.get(PREFIX_BYTES..)?);
+        Some(ScanKey::new(depot, micros, Bytes::copy_from_slice(parcel)))
     }
 
     /// The bound just before all of a depot's keys, or all its keys from that time on.
     pub fn bound(depot: u32, micros: Option<u64>) -> Bytes {
-        let key = ScanKey::new(depot, micros.unwrap_or(0), Bytes::new()).encode();
-        if micros.is_some() { key } else { key.slice(..DEPOT_BYTES) }
+        match micros {
+            Some(micros) => Bytes::copy_from_slice(&time_bound(depot, micros)),
+            None => Bytes::copy_from_slice(&depot_bound(depot)),
+        }
     }
 
     /// Reads RFC 3339 or whole microseconds since 1970, and gives the latter.
@@ -182,7 +177,7 @@ mod tests {
     proptest! {
         #[test]
         fn text_and_bytes_round_trip_and_bytes_sort_as_fields_do(a in scan_key(), b in scan_key()) {
-            let spells_text = rightlink_wire::is_text(&a.encode()).then_some(KeyError::SpellsText(a.depot, a.micros));
+            let spells_text = is_text(&a.encode()).then_some(KeyError::SpellsText(a.depot, a.micros));
             prop_assert_eq!(a.to_string().parse::<ScanKey>(), spells_text.map_or(Ok(a.clone()), Err));
             prop_assert_eq!(ScanKey::decode(&a.encode()), Some(a.clone()));
             prop_assert_eq!(a.encode().cmp(&b.encode()), a.cmp(&b));

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 
 use rightlink_core::Depots;
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, start_of_text};
+use rightlink_wire::{
+    Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_bound, depot_from, start_of_text,
+};
 use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
@@ -149,7 +151,7 @@ impl<T: Send + 'static> SideBySide<T> {
 
     /// Returns the bound from which a selection by time may meet text in the depot of these keys. No piece crosses it.
     fn start_of_stray_text(&self, keys: &Fences) -> Option<[u8; 5]> {
-        start_of_text(depot_and_time(&keys.low).0).filter(|_| self.selection.is_timed())
+        start_of_text(depot_from(&keys.low)).filter(|_| self.selection.is_timed())
     }
 
     /// Ends the reading, and returns the error that says where to carry on.
@@ -191,8 +193,8 @@ impl<T: Send + 'static> SideBySide<T> {
             self.uncut = self.ranges.pop_front();
             return Ok(());
         }
-        let mut depot = depot_and_time(&range.low).0;
-        let last = range.high.key().map_or(u32::MAX, |high| depot_and_time(high).0);
+        let mut depot = depot_from(&range.low);
+        let last = range.high.key().map_or(u32::MAX, |high| depot_from(high));
         let rest_from = |key: &[u8]| range.intersect(&Fences::new(key, None));
         // A search that began outside the selection might meet a range that is down, and of no concern.
         if last - depot > MOST_DEPOTS_UNSOUGHT && self.selection.times_at(depot).intersect(&range).is_some() {
@@ -204,10 +206,10 @@ impl<T: Send + 'static> SideBySide<T> {
                 self.ranges.pop_front();
                 return Ok(());
             };
-            depot = depot_and_time(next_key).0;
+            depot = depot_from(next_key);
         }
         self.uncut = self.selection.times_at(depot).intersect(&range);
-        match depot.checked_add(1).and_then(|next| rest_from(&next.to_be_bytes())) {
+        match depot.checked_add(1).and_then(|next| rest_from(&depot_bound(next))) {
             Some(rest) => self.ranges[0] = rest,
             None => _ = self.ranges.pop_front(),
         }

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Point, first_bytes};
-use rightlink_wire::Cost;
+use rightlink_tree::Point;
+use rightlink_wire::{Cost, DEPOT_BYTES, depot_and_time, depot_below};
 use rightlink_wire::{FailureKind, Op};
 use serde::{Deserialize, Serialize};
 
@@ -99,9 +99,7 @@ impl Place {
     pub fn of(point: Point<'_>, now: TimeOfDay) -> Place {
         match point {
             // "The latest of depot 17" lies just below the bound 18.
-            Point::Below(key) if key.len() <= size_of::<u32>() => {
-                Place { depot: Place::of_key(key, now).depot.saturating_sub(1), age: 0 }
-            }
+            Point::Below(key) if key.len() <= DEPOT_BYTES => Place { depot: depot_below(key), age: 0 },
             Point::At(key) | Point::Below(key) => Place::of_key(key, now),
             Point::End => Place { depot: u32::MAX, age: 0 },
         }
@@ -109,8 +107,7 @@ impl Place {
 
     /// Any bytes have a place: short keys and bounds are filled up with zeros, and the future has no age.
     fn of_key(key: &[u8], now: TimeOfDay) -> Place {
-        let depot = u32::from_be_bytes(first_bytes(key));
-        let micros = u64::from_be_bytes(first_bytes(key.get(size_of_val(&depot)..).unwrap_or_default()));
+        let (depot, micros) = depot_and_time(key);
         let seconds = now.0.saturating_sub(micros) / 1_000_000;
         Place { depot, age: AGE_BOUNDS_SECONDS.partition_point(|&bound| bound <= seconds) as u8 }
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rightlink_tree::Key;
-use rightlink_wire::{INDEX_START, Stamp, WriteId};
+use rightlink_wire::{Stamp, WriteId, is_reserved};
 
 use super::{Act, AuditEntry, RequestKey};
 
@@ -48,7 +48,7 @@ pub(super) fn without_later_steps(mut acts: Vec<AuditEntry>, effects: &[AuditEnt
             expected.remove(&from(keys.low.clone())).or(after_idle).filter(|&time| entry.is_near(time));
         if let Some(cursor) = ends.get(&(keys.low.clone(), step % STAMP_CYCLE_MS)).and_then(|end| end.key()) {
             expected.insert(from(cursor.clone()), listed_at.unwrap_or(entry.time));
-        } else if keys.low[..] >= *INDEX_START {
+        } else if is_reserved(&keys.low) {
             idle.insert(from(Key::default()), (keys.low.clone(), listed_at.unwrap_or(entry.time)));
         }
         listed_at.is_none()
@@ -78,7 +78,7 @@ mod tests {
                     stamp: Stamp(number),
                     settled_below: 0,
                 }),
-                act: Act::Erase(Fences::new(&[INDEX_START, &[first]].concat(), None)),
+                act: Act::Erase(Fences::new(&[rightlink_wire::RESERVED_START, &[first]].concat(), None)),
             });
             without_later_steps(steps.collect(), &[]).len()
         };

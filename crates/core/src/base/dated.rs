@@ -1,23 +1,21 @@
 //! The time of day, and the keys that carry one. Only retention looks at either.
 //!
-//! A dated key is a depot (4 bytes), a time (8 bytes) and a parcel (1 byte or more). So the dated keys of
-//! one depot that are older than some time form one range. [`crate::Retention`] says which of them expire.
+//! The dated keys of one depot that are older than some time form one range. [`crate::Retention`] says which of them expire.
 
 use std::time::Duration;
 
+use rightlink_wire::{KeyKind, depot_and_time};
 use serde::{Deserialize, Serialize};
-
-const DEPOT_BYTES: usize = 4;
 
 /// Microseconds since 1970, by some clock that may be wrong.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TimeOfDay(pub u64);
 
 impl TimeOfDay {
-    /// `None` for a key that is too short to be dated.
+    /// `None` for a key that is too short to be dated. Text has a time too, which lies after the year 70,000.
+    #[inline]
     pub fn of_key(key: &[u8]) -> Option<TimeOfDay> {
-        let (micros, parcel) = key.get(DEPOT_BYTES..)?.split_first_chunk()?;
-        (!parcel.is_empty()).then(|| TimeOfDay(u64::from_be_bytes(*micros)))
+        (KeyKind::of(key) != KeyKind::Short).then(|| TimeOfDay(depot_and_time(key).1))
     }
 
     /// The same instant, as the time since 1970. It is held to the year 9999, the last that RFC 3339 can write.

@@ -5,13 +5,13 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use rightlink_tree::{Fences, first_bytes};
-use rightlink_wire::Write;
+use rightlink_tree::Fences;
+use rightlink_wire::{
+    DEPOT_BYTES, PREFIX_BYTES, Write, depot_and_time, depot_around, depot_bound, depot_keys, depot_of,
+    time_bound,
+};
 use serde::{Deserialize, Serialize};
 
-/// A scan's key has a depot and a time, and then its parcel.
-const DEPOT_BYTES: usize = size_of::<u32>();
-const SCAN_BYTES: usize = DEPOT_BYTES + size_of::<u64>();
 /// In microseconds, this is in the year 2112. One random key in 4,096 seems to have an earlier time.
 const END_OF_TIMES: u64 = 1 << 52;
 
@@ -28,9 +28,8 @@ pub fn id_depot(write: &Write) -> Option<u32> {
 
 #[inline]
 pub fn id_depot_of_key(key: &[u8]) -> Option<u32> {
-    let (depot, rest) = key.split_first_chunk()?;
-    let is_scan = rest.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < END_OF_TIMES);
-    Some(u32::from_be_bytes(*depot)).filter(|&depot| depot <= u16::MAX.into() || is_scan)
+    let is_scan = || key.len() >= PREFIX_BYTES && depot_and_time(key).1 < END_OF_TIMES;
+    depot_of(key).filter(|&depot| depot <= u16::MAX.into() || is_scan())
 }
 
 /// Returns all the keys of the depot, if `key` is a scan's. The bounds are as short as the fences between depots are.
@@ -38,24 +37,15 @@ pub fn depot_around_scan(key: &[u8]) -> Option<Fences> {
     fn shortened(depot: &[u8; DEPOT_BYTES]) -> &[u8] {
         &depot[..depot.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
     }
-    let depot = id_depot_of_key(key).filter(|_| key.len() >= SCAN_BYTES)?;
-    let next = depot.checked_add(1).map(u32::to_be_bytes);
-    Some(Fences::new(shortened(&depot.to_be_bytes()), next.as_ref().map(shortened)))
+    let depot = id_depot_of_key(key).filter(|_| key.len() >= PREFIX_BYTES)?;
+    let next = depot.checked_add(1).map(depot_bound);
+    Some(Fences::new(shortened(&depot_bound(depot)), next.as_ref().map(shortened)))
 }
 
 /// Returns the key by which a range delete's id is kept. Its bound may have only part of a time, or only part of a depot.
 pub fn bound_as_key(from: &[u8]) -> Cow<'_, [u8]> {
-    let Some(depot) = depot_of_bound(from).filter(|_| from.len() < SCAN_BYTES) else { return from.into() };
-    let mut key = [&depot.to_be_bytes(), from.get(DEPOT_BYTES..).unwrap_or_default()].concat();
-    key.resize(SCAN_BYTES, 0);
-    key.into()
-}
-
-/// Returns the last depot that begins at or before this bound.
-///
-/// Fences are as short as they can be, and cursors are fences. The one between depots 255 and 256 has three bytes.
-fn depot_of_bound(bound: &[u8]) -> Option<u32> {
-    u32::from_be_bytes(first_bytes(bound)).checked_sub((bound.len() < DEPOT_BYTES).into())
+    let Some(depot) = depot_around(from).filter(|_| from.len() < PREFIX_BYTES) else { return from.into() };
+    time_bound(depot, depot_and_time(from).1).to_vec().into()
 }
 
 /// Written as `3,17,40-49`. A key is in the depot that its first four bytes name.
@@ -67,12 +57,13 @@ pub struct Depots(Vec<RangeInclusive<u32>>);
 impl Depots {
     /// The run of depots that holds this key, if any does.
     pub fn run_around(&self, key: &[u8]) -> Option<&RangeInclusive<u32>> {
-        self.run_around_bound(key).filter(|_| key.len() >= DEPOT_BYTES)
+        let depot = depot_of(key)?;
+        self.0.iter().find(|run| run.contains(&depot))
     }
 
     /// Likewise for the low bound of a range, which may be too short to name a depot.
     pub fn run_around_bound(&self, bound: &[u8]) -> Option<&RangeInclusive<u32>> {
-        let depot = depot_of_bound(bound)?;
+        let depot = depot_around(bound)?;
         self.0.iter().find(|run| run.contains(&depot))
     }
 
@@ -107,16 +98,13 @@ impl Depots {
 
     /// The keys of each run, in ascending order.
     pub fn ranges(&self) -> impl Iterator<Item = Fences> {
-        self.0.iter().map(|run| {
-            let end = run.end().checked_add(1).map(u32::to_be_bytes);
-            Fences::new(&run.start().to_be_bytes(), end.as_ref().map(|end| &end[..]))
-        })
+        self.0.iter().map(depot_keys)
     }
 
     /// Whether every key in `[from, to)` is in one of these depots.
     pub fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
         self.run_around_bound(from).is_some_and(|run| match run.end().checked_add(1) {
-            Some(next) => to.is_some_and(|to| to <= &next.to_be_bytes()[..]),
+            Some(next) => to.is_some_and(|to| to <= &depot_bound(next)[..]),
             None => true,
         })
     }

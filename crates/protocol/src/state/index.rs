@@ -56,7 +56,7 @@ impl Indexed {
 
     /// Returns the keys among which format 9 took oddly dated scans for text, and made no entries for them.
     pub fn keys_like_text() -> Fences {
-        Fences::new(b"    ", Some(rightlink_wire::INDEX_START))
+        Fences::new(b"    ", Some(rightlink_wire::RESERVED_START))
     }
 
     /// Owes those entries, as the group passes into format 10. The leaves of its open handoffs may lack them too.

@@ -6,10 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::declaration::fits;
 use super::{Access, Cost, Declaration, Keys, Server};
-use crate::{END_OF_SCAN_TIMES, Receipt, depot_and_time};
-
-/// While the index is on, the keys from this one to the end of the key space are its own.
-pub const INDEX_START: &[u8] = &[0xff; 8];
+use crate::{PREFIX_BYTES, Receipt};
 
 /// Asks any machine for a parcel's scans at all depots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,15 +60,7 @@ impl Where {
     }
 
     pub(super) fn validate(&self) -> Result<(), String> {
-        fits("parcel", &self.parcel, MAX_KEY_BYTES - 12).and_then(|()| fits("cursor", &self.cursor, 12))
+        fits("parcel", &self.parcel, MAX_KEY_BYTES - PREFIX_BYTES)
+            .and_then(|()| fits("cursor", &self.cursor, PREFIX_BYTES))
     }
-}
-
-/// The years 2000 to 2099, in which a scan is plausible, in seconds since 1970.
-pub const PRESENT_SECONDS: std::ops::Range<u128> = 946_684_800..4_102_444_800;
-
-/// Returns the depot, the time and the parcel of a key that has a parcel, and a time before the year 10000.
-pub fn scan_fields(key: &[u8]) -> Option<(u32, u64, &[u8])> {
-    let ((depot, micros), parcel) = (depot_and_time(key), key.get(12..)?);
-    (!parcel.is_empty() && micros < END_OF_SCAN_TIMES).then_some((depot, micros, parcel))
 }

@@ -5,6 +5,7 @@ use rightlink_tree::{Fences, High};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Cost, Declaration, Keys, Server};
+use crate::{END_OF_SCAN_TIMES, KeyKind, depot_and_time, time_bound};
 
 /// Asks about as many of the first keys of a range as one group can in one step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +52,7 @@ pub struct Bucket {
     pub hour: Option<u64>,
 }
 
-/// This time, near the end of the year 9999, and later ones have no date and no hour.
-pub const END_OF_SCAN_TIMES: u64 = 253_402_207_200_000_001;
 const HOUR_MICROS: u64 = 3_600_000_000;
-/// A depot and a time. A scan's key is longer, since it has a parcel.
-const PREFIX_BYTES: usize = 12;
 
 impl Summary {
     #[inline(always)]
@@ -90,7 +87,10 @@ impl Summary {
 impl Grouping {
     /// Returns the bucket of the record with this key.
     pub fn bucket_of(self, key: &[u8]) -> Bucket {
-        if parcel_of(key).is_some() { self.bucket_at(depot_and_time(key)) } else { Bucket::default() }
+        match KeyKind::of(key) {
+            KeyKind::Scan { depot, micros, .. } => self.bucket_at((depot, micros)),
+            KeyKind::Short | KeyKind::Text => Bucket::default(),
+        }
     }
 
     /// Returns the bucket of every key in `keys` that is long enough for a scan's, if they all have the same.
@@ -102,7 +102,7 @@ impl Grouping {
             Grouping::Depot => END_OF_SCAN_TIMES,
             Grouping::Hour => (micros - micros % HOUR_MICROS + HOUR_MICROS).min(END_OF_SCAN_TIMES),
         };
-        let end = High::from_bound(Some(&[&depot.to_be_bytes()[..], &end.to_be_bytes()].concat()));
+        let end = High::from_bound(Some(&time_bound(depot, end)));
         (keys.high <= end).then(|| self.bucket_at((depot, micros)))
     }
 
@@ -115,31 +115,4 @@ impl Grouping {
             _ => Bucket::default(),
         }
     }
-}
-
-/// Returns what follows the depot and the time, if this is a scan's key. Every key of over 12 bytes is, however it is dated,
-/// unless it is text.
-pub fn parcel_of(key: &[u8]) -> Option<&[u8]> {
-    key.get(PREFIX_BYTES..).filter(|parcel| !parcel.is_empty() && !is_text(key))
-}
-
-/// Whether the key has text where a scan's has its depot and time: UTF-8, with no control character in the first five bytes.
-///
-/// A time in microseconds or, until 2043, in nanoseconds begins with a control character, so it is never taken for text.
-pub fn is_text(key: &[u8]) -> bool {
-    let start = &key[..key.len().min(PREFIX_BYTES)];
-    start.iter().take(5).all(|&byte| byte >= b' ')
-        && str::from_utf8(start).map_or_else(|error| error.error_len().is_none(), |_| true)
-}
-
-/// Returns the bound from which text may lie among this depot's scans, if the depot's own bytes could be text.
-pub fn start_of_text(depot: u32) -> Option<[u8; 5]> {
-    let [a, b, c, d] = depot.to_be_bytes();
-    Some([a, b, c, d, b' ']).filter(|bound| is_text(&bound[..4]))
-}
-
-/// Returns the least depot and time that a scan's key at or above `bound` can have.
-pub fn depot_and_time(bound: &[u8]) -> (u32, u64) {
-    let number = u128::from_be_bytes(rightlink_tree::first_bytes(&bound[..bound.len().min(PREFIX_BYTES)]));
-    ((number >> 96) as u32, (number >> 32) as u64)
 }

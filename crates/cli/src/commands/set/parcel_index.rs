@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_client::{Client, Gap, ScanRange};
 use rightlink_protocol::admin::Setting;
-use rightlink_wire::INDEX_START;
+use rightlink_wire::RESERVED_START;
 
 use super::change;
 use crate::failure::{Exit, Failure, Result};
@@ -44,14 +44,14 @@ pub async fn run(target: &Target, switch: Switch) -> Result {
 
 async fn has_keys_in_the_way(client: &Client) -> Result<bool> {
     let mut scan =
-        client.scan(ScanRange { from: INDEX_START.into(), limit: Some(1), ..ScanRange::default() });
+        client.scan(ScanRange { from: RESERVED_START.into(), limit: Some(1), ..ScanRange::default() });
     Ok(scan.next_page().await.map_err(|stopped| stopped.error)?.is_some())
 }
 
 fn keys_in_the_way() -> Failure {
     Exit::BadInput.because(format!(
         "the index needs the keys that begin with eight bytes of 0xff, and there are records among them. Nothing was \
-         changed. `rightlink scan --hex --from {}` lists them", hex::encode(INDEX_START)
+         changed. `rightlink scan --hex --from {}` lists them", hex::encode(RESERVED_START)
     ))
 }
 

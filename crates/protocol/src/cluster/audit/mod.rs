@@ -17,8 +17,8 @@ mod gate;
 mod spread;
 mod trail;
 
-use rightlink_tree::{GroupId, first_bytes};
-use rightlink_wire::Author;
+use rightlink_tree::GroupId;
+use rightlink_wire::{Author, depot_from};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::gate::{Gate, Reach};
@@ -43,7 +43,7 @@ pub fn note_erasure(Erasure { keys, revision, stamp }: Erasure, group: GroupId, 
     let origin = Start(xxh3_64(&codec::encode(&(group, revision))));
     let id = EntryId { tick: stamp.0 * EntryId::TICKS_PER_MS, origin };
     // The log names no caller. With the depot in its place, a flood in one depot folds no entries of another.
-    let author = Author::new(&u32::from_be_bytes(first_bytes(&keys.low)).to_string(), None).through("");
+    let author = Author::new(&depot_from(&keys.low).to_string(), None).through("");
     let (time, act) = (TimeOfDay(revision.0 / 1000), Act::Erased(keys, revision));
     store(&AuditEntry { id, time, author, request: None, act }, env);
 }

@@ -2,19 +2,14 @@
 //!
 //! So a parcel's entries are neighbours, oldest first. A long parcel id is cut short, which is harmless since each record is read.
 
-use rightlink_tree::{Fences, Key};
-pub use rightlink_wire::parcel_of;
-use rightlink_wire::{INDEX_START, depot_and_time};
-
-const MAX_PARCEL_BYTES: usize = 64;
+use rightlink_tree::Key;
+use rightlink_wire::{
+    DEPOT_BYTES, INDEX_START, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
+};
+pub use rightlink_wire::{index_keys as range, parcel_of};
 
 /// A scan's time and depot, both big-endian. They order the scans of one parcel.
-pub type Position = [u8; 12];
-
-/// Returns the keys that are the index's own while it is on.
-pub fn range() -> Fences {
-    Fences::new(INDEX_START, None)
-}
+pub type Position = [u8; PREFIX_BYTES];
 
 /// Returns the entry for the record with this key, if it is a scan.
 pub fn of_record(key: &[u8]) -> Option<Key> {
@@ -36,18 +31,18 @@ pub fn is_like_entry(key: &[u8], value: &[u8]) -> bool {
 /// Returns the first key after those of all scans that have this one's depot and time.
 pub fn end_of_instant(record: &[u8]) -> Vec<u8> {
     let (depot, micros) = depot_and_time(record);
-    [&depot.to_be_bytes()[..], &micros.saturating_add(1).to_be_bytes()].concat()
+    time_bound(depot, micros.saturating_add(1)).to_vec()
 }
 
 /// Returns the key of the parcel's entry at this position, or at the start of one.
 pub fn at(parcel: &[u8], position: &[u8]) -> Key {
-    let parcel = &parcel[..parcel.len().min(MAX_PARCEL_BYTES)];
+    let parcel = &parcel[..parcel.len().min(MAX_INDEXED_PARCEL_BYTES)];
     [INDEX_START, &[parcel.len() as u8], parcel, position].concat()[..].into()
 }
 
 /// Returns the position of a scan, from its key.
 pub fn position_of_record(key: &[u8]) -> Position {
-    std::array::from_fn(|place| key[(place + 4) % 12])
+    std::array::from_fn(|place| key[(place + DEPOT_BYTES) % PREFIX_BYTES])
 }
 
 pub fn position_of_entry(entry: &[u8]) -> Option<Position> {
@@ -56,5 +51,6 @@ pub fn position_of_entry(entry: &[u8]) -> Option<Position> {
 
 /// Returns the key of the parcel's scan at this position.
 pub fn record_at(position: &Position, parcel: &[u8]) -> Vec<u8> {
-    [&position[8..], &position[..8], parcel].concat()
+    let (time, depot) = position.split_at(PREFIX_BYTES - DEPOT_BYTES);
+    [depot, time, parcel].concat()
 }

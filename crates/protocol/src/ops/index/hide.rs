@@ -5,9 +5,11 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Level, Point, Revision};
-use rightlink_wire::{Changes, FailureKind, INDEX_START, Keys, Op, Outcome, Page, Scan, Summary, Write};
+use rightlink_wire::{
+    Changes, FailureKind, Keys, Op, Outcome, Page, RESERVED_START, Scan, Summary, Write, is_reserved,
+    ordinary_keys,
+};
 
-use super::entry;
 use crate::message::query::{Ask, Query};
 use crate::ops::records::changes::Source;
 use crate::state::Nodes;
@@ -19,16 +21,12 @@ pub enum Hidden<T> {
     Narrowed(T),
 }
 
-fn is_reserved(key: &[u8]) -> bool {
-    key >= INDEX_START
-}
-
 fn reaches_in(to: &Option<Bytes>) -> bool {
-    to.as_deref().is_none_or(|to| to > INDEX_START)
+    to.as_deref().is_none_or(|to| to > RESERVED_START)
 }
 
 fn start() -> Option<Bytes> {
-    Some(Bytes::from_static(INDEX_START))
+    Some(Bytes::from_static(RESERVED_START))
 }
 
 /// Returns where a walk up to `to` goes on after the extent.
@@ -76,7 +74,7 @@ pub fn read(op: &Op) -> Option<Hidden<Op>> {
     })
 }
 
-/// Does the same for a feed. The page of a request that is narrowed must end at [`INDEX_START`] at the latest.
+/// Does the same for a feed. The page of a request that is narrowed must end at [`RESERVED_START`] at the latest.
 ///
 /// The range is the users' again once the index is off. So a reader is told, once, to empty it, and then to ask for all that
 /// it holds.
@@ -105,8 +103,8 @@ pub fn is_for_range(write: &Write) -> bool {
 fn may_reach_in(keys: Keys<'_>) -> bool {
     match keys {
         Keys::One(key) => is_reserved(key),
-        Keys::Range { to, .. } => to.is_none_or(|to| to > INDEX_START),
-        Keys::Rows(fill) => fill.range().overlaps(&entry::range()),
+        Keys::Range { to, .. } => to.is_none_or(|to| to > RESERVED_START),
+        Keys::Rows(fill) => !ordinary_keys().encloses(&fill.range()),
         Keys::Any => true,
         Keys::None | Keys::Near(_) => false,
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Revision};
-use rightlink_wire::{Changes, FailureKind, INDEX_START, Op, Outcome, Page, Scan, Write};
+use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, index_keys, ordinary_keys};
 
 use super::outbox::Outbox;
 use super::progress::Progress;
@@ -280,17 +280,13 @@ impl Indexer {
     }
 }
 
-fn users_keys() -> Fences {
-    Fences::new(&[], Some(INDEX_START))
-}
-
 /// Counts the records of the leaves that debts cover, each once.
 fn records_owed(state: &GroupState) -> u64 {
     let (mut owed, mut records) = (Vec::<Fences>::new(), 0);
     let mut debts: Vec<_> = state.ledger.ext.indexed.debts.iter().collect();
     debts.sort_by_key(|debt| debt.since);
     for debt in debts {
-        let mut parts = Vec::from_iter(debt.keys.intersect(&users_keys()));
+        let mut parts = Vec::from_iter(debt.keys.intersect(&ordinary_keys()));
         for counted in &owed {
             parts = parts.iter().flat_map(|part| part.without(counted)).collect();
         }
@@ -304,7 +300,7 @@ fn records_owed(state: &GroupState) -> u64 {
 
 /// Returns the first key that the group has in the index's range, if any, or `None` while a leaf is being read.
 fn first_key_in_range(state: &GroupState, env: &mut Env) -> Option<Option<Key>> {
-    let range = entry::range();
+    let range = index_keys();
     for leaf in state.nodes.overlapping(Level::LEAF, &range) {
         if let Some(first) = leaf.image(&mut env.storage.pages).ok()?.leaf()?.within(&range).next() {
             return Some(Some(first.key.into()));
@@ -322,7 +318,7 @@ fn read_page(
     env: &mut Env,
 ) -> Option<(Vec<Key>, High)> {
     let first = |owed: Fences| Some((state.nodes.overlapping(Level::LEAF, &owed).next()?.leaving, owed));
-    let Some((is_leaving, owed)) = keys.intersect(&users_keys()).and_then(first) else {
+    let Some((is_leaving, owed)) = keys.intersect(&ordinary_keys()).and_then(first) else {
         return Some((Vec::new(), keys.high.clone()));
     };
     let extent = state.nodes.extents_within(Level::LEAF, &owed).next().filter(|_| !is_leaving)?;

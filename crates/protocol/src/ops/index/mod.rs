@@ -15,7 +15,7 @@ mod transfer;
 mod vacancy;
 
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
-use rightlink_wire::Outcome;
+use rightlink_wire::{Outcome, index_keys};
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
@@ -93,7 +93,7 @@ fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
 }
 
 fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
-    let Some(keys) = within.intersect(&entry::range()) else { return };
+    let Some(keys) = within.intersect(&index_keys()) else { return };
     for extent in nodes.extents_within(Level::LEAF, &keys).collect::<Vec<_>>() {
         clear::empty(&extent, Revision::NONE, at, nodes);
     }
@@ -102,7 +102,7 @@ fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
 /// Must be called when an operator gives up what damaged leaves held of these keys.
 pub fn note_giving_up(keys: &Fences, state: &mut GroupState) {
     let build = state.ledger.ext.indexed.build;
-    if build.is_on() && keys.overlaps(&entry::range()) {
+    if build.is_on() && keys.overlaps(&index_keys()) {
         state.ledger.ext.indexed.has_lost_entries |= state.ledger.format() < Format::V9;
         state.ledger.ext.note_lost_entries(build);
     }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Point, Version};
-use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_and_time};
+use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_from};
 
 use super::entry;
 use crate::base::ids::HandoffNumber;
@@ -158,7 +158,7 @@ impl IndexSweep {
         let mut records: Vec<_> =
             self.candidates.keys().filter_map(|entry| entry::record_of(entry)).collect();
         records.sort_unstable();
-        let depots = records.chunk_by(|one, next| depot_and_time(one).0 == depot_and_time(next).0);
+        let depots = records.chunk_by(|one, next| depot_from(one) == depot_from(next));
         self.unasked = depots.map(|records| records.iter().cloned().collect()).collect();
     }
 

@@ -4,6 +4,7 @@
 //! build under which they were let go of. Where two builds disagree the records win, since entries can be made again.
 
 use rightlink_tree::{Fact, Fences, Level, Record, Records, Revision};
+use rightlink_wire::index_keys;
 use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
@@ -39,7 +40,7 @@ impl Handed {
 
 /// Whether these are leaves that reach into the index's range.
 fn reaches_in(run: &Run) -> bool {
-    run.level == Level::LEAF && run.fences.overlaps(&entry::range())
+    run.level == Level::LEAF && run.fences.overlaps(&index_keys())
 }
 
 pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
@@ -56,7 +57,7 @@ pub fn build_of(keys: &Fences, ledger: &GroupMeta) -> IndexBuild {
 
 /// Returns those of `keys`, which lie in one of the group's leaves, that are for records.
 pub fn keys_of_records(keys: &Fences, ledger: &GroupMeta) -> Option<Fences> {
-    if build_of(keys, ledger).is_on() { keys.without(&entry::range()).next() } else { Some(keys.clone()) }
+    if build_of(keys, ledger).is_on() { keys.without(&index_keys()).next() } else { Some(keys.clone()) }
 }
 
 /// Returns those of a leaf's `records` that lie within `keys`, without the entries. A salvage takes only these.
@@ -70,7 +71,7 @@ pub fn records_among(
     staged: &Staged,
     latest: IndexBuild,
 ) -> Records {
-    if !keys.overlaps(&entry::range()) || !staged.has_fetched(keys) {
+    if !keys.overlaps(&index_keys()) || !staged.has_fetched(keys) {
         return keys_of_records(keys, ledger).map(|keys| records.clip(&keys)).unwrap_or_default();
     }
     let build = build_of(keys, ledger);

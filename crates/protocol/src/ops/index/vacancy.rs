@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{GroupId, Key};
-use rightlink_wire::{INDEX_START, Op, Outcome, Scan};
+use rightlink_wire::{Op, Outcome, RESERVED_START, Scan};
 
 use crate::Time;
 use crate::env::Env;
@@ -31,7 +31,7 @@ impl VacancyCheck {
     /// Scans the range again and again. Once a scan has ended, it returns the first key that the latest found.
     pub fn poll(&mut self, group: GroupId, own: IndexBuild, env: &mut Env) -> Option<Option<Key>> {
         if self.in_flight.is_none() && (self.cursor.is_some() || env.now >= self.next_scan_at) {
-            let from = self.cursor.take().unwrap_or(Bytes::from_static(INDEX_START));
+            let from = self.cursor.take().unwrap_or(Bytes::from_static(RESERVED_START));
             let scan = Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 1 };
             let id = InternalQueryId(env.rng.u64(..));
             let ask = match own.ext.is_reserved {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point};
-use rightlink_wire::INDEX_START;
+use rightlink_wire::{INDEX_START, index_keys};
 
 use super::compaction::LeafCompactor;
 use crate::env::Env;
@@ -61,7 +61,7 @@ impl Recount {
     /// Returns how many of the records that the group counts are entries of the parcel index.
     pub fn entries(&self, state: &GroupState) -> usize {
         let shared = shared_leaf(&state.nodes).and_then(Node::leaf).map_or(0, |leaf| match leaf.image() {
-            Some(records) => records.within(&Fences::new(INDEX_START, None)).len(),
+            Some(records) => records.within(&index_keys()).len(),
             None => self.shared_leaf.0.min(leaf.size().records),
         });
         if state.ledger.ext.indexed.build.is_on() { state.nodes.records_in_index_range() + shared } else { 0 }
@@ -96,8 +96,7 @@ impl Recount {
             && node.leaf().is_some_and(|leaf| leaf.image().is_none())
             && let Ok(image) = node.image(&mut env.storage.pages)
         {
-            let entries =
-                image.leaf().map_or(0, |records| records.within(&Fences::new(INDEX_START, None)).len());
+            let entries = image.leaf().map_or(0, |records| records.within(&index_keys()).len());
             self.shared_leaf = (entries, node.changed_at);
         }
     }

@@ -13,8 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::first_bytes;
-use rightlink_wire::{CallerNumber, Stamp, Write};
+use rightlink_wire::{CallerNumber, Stamp, Write, depot_from};
 
 use crate::state::{Attempt, Growth, Scope, Sessions};
 use crate::{Limits, MachineId, PartyId, Time};
@@ -57,8 +56,8 @@ struct Account {
     drawn_bytes: usize,
     /// What each of its named callers holds, reckoned in the same way.
     held_by: BTreeMap<CallerNumber, usize>,
-    /// What the reserve gave for the keys of each depot, by their first four bytes.
-    drawn_for: BTreeMap<[u8; 4], usize>,
+    /// What the reserve gave for the keys of each depot.
+    drawn_for: BTreeMap<u32, usize>,
     grants: BTreeMap<Scope, Grant>,
 }
 
@@ -72,7 +71,7 @@ struct Grant {
     /// Who last wrote under it. Only a proxy's own session has several writers.
     caller: Option<CallerNumber>,
     /// The depot of its first write that drew on the reserve.
-    depot: [u8; 4],
+    depot: u32,
 }
 
 impl SessionReserve {
@@ -97,7 +96,7 @@ impl SessionReserve {
         let surplus = if caller.is_some() { free.saturating_sub(limits.session_bytes / 4) } else { 0 };
         let claim =
             |per_callers_byte| account.map_or(0, |account| account.claim_of(caller, per_callers_byte));
-        let depot = grant.map_or(first_bytes(write.key()), |grant| grant.depot);
+        let depot = grant.map_or(depot_from(write.key()), |grant| grant.depot);
         let depots_claim = account.map_or(0, |account| account.claim_of_depot(depot));
         let has_share = claim(FREE_PER_CALLERS_BYTE) * FREE_PER_HELD < free
             || claim(SURPLUS_PER_CALLERS_BYTE) * SURPLUS_PER_HELD < surplus
@@ -139,7 +138,7 @@ impl Account {
         self.held_bytes + per_callers_byte * own
     }
 
-    fn claim_of_depot(&self, depot: [u8; 4]) -> usize {
+    fn claim_of_depot(&self, depot: u32) -> usize {
         self.held_bytes + SURPLUS_PER_DEPOTS_BYTE * self.drawn_for.get(&depot).copied().unwrap_or(0)
     }
 

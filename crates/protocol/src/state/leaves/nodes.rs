@@ -612,7 +612,7 @@ impl Indexes {
     fn update(&mut self, node: &Node, before: Entry, after: Entry) {
         self.total.records = self.total.records + after.size.records - before.size.records;
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
-        if node.fences().low.starts_with(rightlink_wire::INDEX_START) {
+        if rightlink_wire::is_index_key(&node.fences().low) {
             self.in_index_range = self.in_index_range + after.size.records - before.size.records;
         }
         self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
