@@ -34,6 +34,7 @@ that the work began from.
 | [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
 | [python-asyncio](python-asyncio.md) | One Python client with two ways of waiting, and what a batch costs it |
 | [python-over-rust](python-over-rust.md) | The Python client as a binding of the Rust client, and a client that can reach only one address |
+| [build-time](build-time.md) | What LTO gains and costs, and which tests `./test` leaves to CI |
 | [installing](installing.md) | Packages, a StatefulSet that keeps the mark, and what two cores showed |
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
