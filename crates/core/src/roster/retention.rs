@@ -11,8 +11,8 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Key, first_bytes};
-use rightlink_wire::Stamp;
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{Stamp, depot_and_time, depot_from, time_bound};
 use serde::{Deserialize, Serialize};
 
 use crate::base::extension::extension;
@@ -110,22 +110,26 @@ impl Retention {
 
     /// Returns a time that is later than the date of any key in the range.
     pub fn date_above(range: &Fences) -> TimeOfDay {
-        let in_same_depot = range.high.key().filter(|high| first_bytes::<4>(high) == first_bytes(&range.low));
-        let last = in_same_depot.and_then(|high| TimeOfDay::of_key(&first_bytes::<13>(high)));
-        TimeOfDay(last.map_or(u64::MAX, |last| last.0.saturating_add(1)))
+        let last = range.high.key().map(|high| depot_and_time(high));
+        let in_same_depot = last.filter(|&(depot, _)| depot == depot_from(&range.low));
+        TimeOfDay(in_same_depot.map_or(u64::MAX, |(_, micros)| micros.saturating_add(1)))
     }
 
     /// Returns a key below all that can expire in the depot of `key`, and above those that are dated too early for that.
     fn first_to_expire(key: &[u8]) -> Key {
-        [&first_bytes::<4>(key)[..], &EARLIEST_DATE.0.to_be_bytes()].concat()[..].into()
+        time_bound(depot_from(key), EARLIEST_DATE.0)[..].into()
+    }
+
+    /// Returns the keys of this depot that have expired by `horizon`, if a retention names it.
+    fn dated_before(depot: u32, horizon: TimeOfDay) -> Fences {
+        Fences::new(&time_bound(depot, EARLIEST_DATE.0), Some(&time_bound(depot, horizon.0)))
     }
 
     /// Whether some retention could remove a record among these keys, in this century.
     pub fn may_ever_expire(keys: &Fences) -> bool {
-        let depot = first_bytes::<4>(&keys.low);
-        let end = [&depot[..], &LATEST_DATE.0.to_be_bytes()].concat();
-        keys.high.key().is_none_or(|high| first_bytes(high) != depot)
-            || keys.overlaps(&Fences::new(&Retention::first_to_expire(&depot), Some(&end)))
+        let depot = depot_from(&keys.low);
+        keys.high.key().is_none_or(|high| depot_from(high) != depot)
+            || keys.overlaps(&Retention::dated_before(depot, LATEST_DATE))
     }
 
     /// Returns these keys, with all the older ones of the first's depot.
@@ -136,12 +140,10 @@ impl Retention {
     /// Returns the first range that ends after `key` and in which every dated key has expired. Each depot has one.
     pub fn expired_range_from(&self, key: &[u8], horizon: TimeOfDay) -> Option<Fences> {
         let range_from = |depot: u32| {
-            let depot = self.depots.first_from(depot)?.to_be_bytes();
-            let [low, high] =
-                [EARLIEST_DATE, horizon].map(|time| [&depot[..], &time.0.to_be_bytes()].concat());
-            Some(Fences::new(&low, Some(&high))).filter(|range| !range.is_empty())
+            Some(Retention::dated_before(self.depots.first_from(depot)?, horizon))
+                .filter(|range| !range.is_empty())
         };
-        let depot = u32::from_be_bytes(first_bytes(key));
+        let depot = depot_from(key);
         range_from(depot)
             .filter(|range| range.high.is_above(key))
             .or_else(|| range_from(depot.checked_add(1)?))

@@ -14,7 +14,7 @@ use std::cell::OnceCell;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point, RangeSet, Record, Revision};
-use rightlink_wire::INDEX_START;
+use rightlink_wire::is_index_key;
 use serde::{Deserialize, Serialize};
 
 use super::holds::Keeper;
@@ -64,7 +64,7 @@ impl Expiry {
             Expiry::Range(keys) => vec![Retention::with_older(keys)],
             Expiry::Keys(keys) => {
                 // The parcel index removes its entries by this command too.
-                let records = keys.iter().rev().filter(|key| &key[..] < INDEX_START);
+                let records = keys.iter().rev().filter(|key| !is_index_key(key));
                 let each = records.map(|key| Retention::with_older(&only(key)));
                 let mut ranges = Vec::from_iter(each);
                 ranges.dedup_by(|earlier, later| later.encloses(earlier));
