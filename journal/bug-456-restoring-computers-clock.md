@@ -53,7 +53,7 @@ All of the above had one cause: leaders logged the time of day before writes, so
 | Counters that follow the ceiling, as they followed the clocks | A recovery would then need its clock to be ahead of the lost leader's. Counting leaves it all the time since the base as a margin |
 | The time of day for recoveries too, read only then | It needs no base, but a recovery is refused while one clock is wrong, and is wrong if all are |
 
-**What else relied on times.** Nothing did. The feed, the index and backups compare revisions only with others of the same key or group, and a backup's points and retention have clocks of their own. Format 9 has no base, so there a restore or a recovery still takes the counters to the time of day. Writes do not, in either format, and `upgrade finalize` sets the first base to the time of day, which has passed them.
+**What else relied on times.** We first answered that nothing did, and a test of the simulator showed otherwise: the time up to which a partial `where` is complete was the lesser of a noted time and a revision. It is now the noted time alone. The audit trail dates a range delete's effect by its revision, but never shows that date, which need only be the same on each replica. The feed and backups compare revisions only with others of the same key or group, and a backup's points and retention have clocks of their own. Format 9 has no base, so there a restore or a recovery still takes the counters to the time of day. Writes do not, in either format, and `upgrade finalize` sets the first base to the time of day, which has passed them.
 
 **What it gives up.** If both copies of a write are rolled back and vouched for, the next write may get the lost one's revision, where the time of day used to keep them apart. Receipts detect that rollback as before.
 A recovery's margin is the time since the base was set, plus 2^30. A group that wrote 100,000 records a second while most machines were off would pass it only if they were off 2,500 times as long as they had run.

@@ -223,7 +223,7 @@ impl Lookup {
         self.coverage == all.total()
     }
 
-    /// Notes that scans may be missing, of those that were written from the revision `since` on. Revisions count nanoseconds.
+    /// Notes that scans may be missing, of those that were written from the time `since` on, which a backlog gives in nanoseconds.
     fn note_gap(&mut self, reason: String, since: Revision) -> &mut Gap {
         let until = (since > Revision::OF_FORMAT_7).then_some(since.0 / 1000);
         let gap = self.gap.get_or_insert(Gap { complete_until: Some(u64::MAX), ..Gap::default() });

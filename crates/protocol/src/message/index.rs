@@ -25,8 +25,8 @@ pub struct Backlog {
     pub coverage: u32,
     /// The keys of the parcel's recent scans.
     pub keys: Vec<Key>,
-    /// Other records may lack their entries too, from this revision on. As a count of nanoseconds, it is also a time before
-    /// which none of them was written.
+    /// Other records may lack their entries too. None of them was written before this time, in nanoseconds.
+    /// Zero stands for an index that is being built, and one for a time that is not known.
     pub owes_since: Option<Revision>,
     /// See [`Gap::records_left`](rightlink_wire::Gap::records_left).
     pub records_left: u64,

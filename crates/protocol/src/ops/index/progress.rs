@@ -1,6 +1,6 @@
 //! The time of day up to which a group's records have their entries.
 //!
-//! Revisions follow a clock forward and never back, so they cannot tell. The leader notes the time beside its counter instead.
+//! Revisions are not times, so the leader notes the time beside its counter.
 
 use std::collections::BTreeMap;
 
@@ -32,9 +32,13 @@ impl Progress {
         self.next.get_or_insert((now, state.ledger.last_revision()));
     }
 
-    /// Lowers the least revision that is owed until, as a count of nanoseconds, it is a time that the index has reached.
+    /// Returns a time that the index has reached, as a count of nanoseconds. It is [`Revision::NONE`] while all records are owed, and
+    /// [`Revision::OF_FORMAT_7`] if no time is known.
     pub fn bound(&self, least_owed: Revision, state: &GroupState) -> Revision {
         let reached = self.reached.filter(|_| self.taken == state.ledger.handoffs.tally().taken);
-        least_owed.min(reached.map_or(Revision::OF_FORMAT_7, |time| Revision(time.0.saturating_mul(1000))))
+        match reached.filter(|_| least_owed > Revision::OF_FORMAT_7) {
+            Some(time) => Revision(time.0.saturating_mul(1000)),
+            None => least_owed.min(Revision::OF_FORMAT_7),
+        }
     }
 }
