@@ -14,6 +14,8 @@ that the work began from.
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
+| [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
+| [a-partial-answer-taken-for-a-wrong-one](a-partial-answer-taken-for-a-wrong-one.md) | Why a lookup of 375 pages failed a check once |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 

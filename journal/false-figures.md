@@ -18,6 +18,7 @@ Applying a write reads no page, so a leaf on disk took each put for a new record
 The pass reads 320 KiB a second for each replica while its machine is at work, which is a quarter of the scrub, and 10 MiB otherwise. So the figure can lag under a steady load of overwrites. After a restart the first pass reads every leaf that has several pages. Its cost at full load was not measured.
 
 A first version also read segments that awaited their layout, and took their pages from under the compactor: 537 waited in `few_segments_wait_on_a_follower_whose_disk_is_slow`. It now leaves those to the next pass.
+The pass also finds damage before the scrub does. `the_sound_pages_of_all_replicas_are_put_together` needs damage to stay unseen for six seconds, so it now puts the pass off, with the same faults and demands.
 
 ## `status` counted entries of the parcel index
 

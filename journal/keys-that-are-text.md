@@ -18,3 +18,5 @@ Control characters are allowed from the sixth byte on, so that `users\0alice` st
 **Stored data.** An index of format 9 lacks the entries. Building it again at `finalize` would take one line, but would leave `where` partial for hours on a large cluster. So each group owes only its keys from `0x20202020` on, once, as it passes into format 10. A first version forgot the handoffs that cross that moment. A handoff now says whether its giver had passed it, and the leaves of an open one are owed whole.
 
 **Tests.** `counts::a_scan_is_found_however_it_is_dated_and_text_is_not`, and `scans_that_format_9_took_for_text_are_owed_once_*`. The model in `counts::any_selection_*` had the old rule. It now has the new one, and a depot of text besides. Its first form wrongly demanded that a character which is cut at the twelfth byte be whole.
+
+**A mistake.** The handoff's flag first went into a tagged field of `Handed`. That struct begins with one that has tagged fields itself, so the two prefixes were confused: the simulator's seeds served entries as records, and a log of format 9 was misread. Only the unit tests and scripts had been run. The flag is now an item of the payload, and `tests/formats.rs` refuses such a struct.

@@ -129,20 +129,32 @@ def faults_of_lookup(found: list[str], is_whole: bool, stored: set[str], possibl
 
 
 def index_homes(r: Rig) -> list[Line]:
-    """Where some places of the parcel index are."""
-    found = (r.run("locate", "--hex", "ff" * 8 + parcel.hex(), "--json", quiet=True) for parcel in (b"1", b"A5", b"D5", b"W"))
+    """Where the entries of some tracked parcels are, those of `old`, and those of the burst, whose ids have 18 characters."""
+    parcels = [b"A5", b"old", b"D50", *(bytes([first]).ljust(18, b"0") for first in b"0369CFJNRVY")]
+    found = (r.run("locate", "--hex", (b"\xff" * 8 + bytes([len(parcel)]) + parcel).hex(), "--json", quiet=True) for parcel in parcels)
     return [json.loads(place.stdout) for place in found]
 
 
+def offer_entries(r: Rig) -> int:
+    """Offers the first entries of `old` to some group, and gives the one that had them."""
+    first = (b"\xff" * 8 + b"\x03old").hex()
+    home = json.loads(r.run("locate", "--hex", first, "--json", quiet=True).stdout)["group"]
+    groups = [group["group"] for group in r.status()["group_details"]]
+    r.run("move", "--hex", first, f"--to={random.choice(groups)}", "--neighbours=300", quiet=True)
+    return home
+
+
 def move_the_index(r: Rig) -> None:
-    """A burst of inserts spreads the entries, if the box can make one. Draining the machines that hold them always moves some."""
+    """Entries are handed to other groups during a burst of inserts. Draining half of the machines then retires half of the groups."""
     homes = [index_homes(r)]
     r.fault("a burst of inserts")
     bench = r.spawn(r.command("bench", "--beside-real-records", "--rate=60000", "--connections=4", "--clients=2000", "--duration=12s", "--value-bytes=16", "--mix=100/0/0"), "bench.log")
     sleep(5)
     while bench.poll() is None:
+        offer_entries(r)
         jolt(r, kinds=["kill", "pause", "cut"], seconds=0.5)
         r.settle()
+    r.wait(lambda: offer_entries(r) != homes[0][1]["group"], 60)
     for _ in range(3):
         homes.append(index_homes(r))
         r.fault("drain under faults", leaver := r.index(homes[-1][1]["leader"]))
@@ -160,7 +172,7 @@ def move_the_index(r: Rig) -> None:
 def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
     forged = [key(2, 9, "P"), key(1, 8, "P")]
     r.need(len(list(faults_of_lookup(forged, True, {key(3, 1, "P")}, set()))) == 3, "the judge misses a forged fault")
-    done, wholes = threading.Event(), []
+    done, wholes, olds = threading.Event(), [], list[int]()
 
     def track(name: str) -> None:
         """Has each of its parcels scanned at some depots, late too, and looks it up after each scan."""
@@ -180,12 +192,25 @@ def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
                 if faults or answer.returncode not in (0, 3):
                     r.expect("D131", False, "a lookup is right, or says that it is partial", (parcel, faults, answer.stderr))
 
+    def look_up_old() -> int:
+        """Looks up the parcel of the import, which takes 375 pages, and gives the exit code."""
+        old = r.run("where", "old", "--timeout=30s", quiet=True)
+        found = old.stdout.count("\n")
+        is_right = (old.returncode, found) == (0, 24000) or (old.returncode == 3 and found <= 24000)
+        r.expect("D131", is_right, "a whole answer has the scans from before the index", (old.returncode, found, old.stderr))
+        return old.returncode
+
+    def watch() -> None:
+        while not done.is_set():
+            olds.append(look_up_old())
+
     r.found(range(6), leaf=32)
     r.start_proxy(PROXY)
     r.load("-past=20", ways="native grpc".split())
     r.fill()
     r.expect("D131", r.run("set", "parcel-index", "on").returncode == 0, "the index is turned on")
     threads = [threading.Thread(target=track, args=[name], daemon=True) for name in "ABCD"]
+    threads.append(threading.Thread(target=watch, daemon=True))
     for thread in threads:
         thread.start()
     disturb(r)
@@ -194,9 +219,11 @@ def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
     for thread in threads:
         thread.join()
     r.notes.append(f"lookups: {sum(wholes)} whole, {len(wholes) - sum(wholes)} partial or refused")
+    r.notes.append(f"lookups of `old` meanwhile: {olds.count(0)} whole, {olds.count(3)} partial or refused")
+    caught_up = r.run("set", "parcel-index", "on")
+    r.expect("D131", "complete" in caught_up.stderr, "the index catches up once the faults are over", caught_up.stderr[-300:])
+    r.expect("D131", look_up_old() == 0, "the answer for the scans from before the index is then whole")
     r.need(sum(wholes) > 200, "too few lookups were whole")
-    old = r.run("where", "old", "--timeout=30s", quiet=True)
-    r.expect("D131", (old.returncode, old.stdout.count("\n")) == (0, 24000), "the scans from before the index are found")
 
 
 def grow_under_faults(r: Rig) -> None:

@@ -20,6 +20,7 @@ mod import;
 mod init;
 mod local;
 mod locate;
+mod move_leaves;
 mod node;
 mod proxy;
 mod put;
@@ -185,6 +186,9 @@ pub enum Command {
     /// Suspend one kind of background work on every machine
     #[command(hide = true)]
     Hold(hold::Args),
+    /// Offer some leaves to another group
+    #[command(hide = true)]
+    Move(move_leaves::Args),
 }
 
 impl Command {
@@ -221,6 +225,7 @@ impl Command {
             Command::Bench(args) => bench::run(target, *args),
             Command::Completions(args) => completions::run(args),
             Command::Hold(args) => block_on(hold::run(target, args)),
+            Command::Move(args) => block_on(move_leaves::run(target, args)),
         }
     }
 }

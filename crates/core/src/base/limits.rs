@@ -60,6 +60,8 @@ pub struct Limits {
     /// for about 280,000, which take twice as much of memory.
     pub session_bytes: usize,
     pub shortest_scrub_rest: Duration,
+    /// A leaf that takes many writes is recounted once for all those of this time.
+    pub recount_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
     pub balance_window: Duration,
     /// A leader with so many requests a second batches them well, and could bear over ten times as many.
@@ -149,6 +151,7 @@ impl Default for Limits {
             session_life: Duration::from_secs(600),
             session_bytes: 24 << 20,
             shortest_scrub_rest: Duration::from_secs(60),
+            recount_rest: Duration::from_secs(5),
             balance_window: Duration::from_millis(250),
             batch_rate: 24_000.0,
             shortest_stay: Duration::from_secs(10),

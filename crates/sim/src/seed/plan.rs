@@ -194,6 +194,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         leaves_a_clear: pick(&[1, 3, real.leaves_a_clear], rng),
         session_life: pick(&[Duration::from_millis(600), real.session_life, real.session_life], rng),
         shortest_scrub_rest: millis(&[300, 1500], rng),
+        recount_rest: Duration::from_millis(500),
         balance_window: millis(&[50, 50, 250], rng),
         warm_rate: 1.0,
         ..real

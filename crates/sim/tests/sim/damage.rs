@@ -40,8 +40,12 @@ impl Stage {
     }
 
     fn with_leaves_of(leaf_records: u32, latency: Duration) -> Result<Stage> {
+        Stage::with_limits(Limits::default(), leaf_records, latency)
+    }
+
+    fn with_limits(limits: Limits, leaf_records: u32, latency: Duration) -> Result<Stage> {
         let settings = Settings { leaf_records, ..Settings::default() };
-        let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..Limits::default() };
+        let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..limits };
         let mut world = World::new(Setup { settings, limits, latency, cache_bytes: 0, ..Setup::default() });
         world.await_groups()?;
         world.hold(Chore::Balance, 3600 * SECOND);
@@ -532,7 +536,9 @@ fn sound_writes_that_fill_several_frames_are_all_kept() -> Result {
 /// No replica can read any of these leaves whole, yet between them they have every write.
 #[test]
 fn the_sound_pages_of_all_replicas_are_put_together() -> Result {
-    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    // A recount would find the first damage, and have it mended before the second.
+    let limits = Limits { recount_rest: 3600 * SECOND, ..Limits::default() };
+    let mut stage = Stage::with_limits(limits, 8, Setup::default().latency)?;
     let machines = stage.world.machines();
     stage.fill("a", 3, 100)?;
     stage.damage(&machines[1..], 1.0)?;

@@ -3,8 +3,6 @@
 //! Applying a write reads no page, so a leaf on disk takes each put for a new record, and keeps the value beneath it. This goes
 //! through the leaves that have changed since its last pass, and [recounts](Leaf::recount) those with several pages.
 
-use std::time::Duration;
-
 use rightlink_tree::{Fences, Key, Level, Point};
 use rightlink_wire::{INDEX_START, index_keys};
 
@@ -14,8 +12,6 @@ use crate::persist::Unread;
 use crate::state::{GroupState, Leaf, Node, Nodes};
 use crate::{Index, Time};
 
-/// A leaf that takes many writes is read once for all those of this time.
-const REST: Duration = Duration::from_secs(5);
 /// Clients' reads queue behind these, so a replica at work reads a quarter as fast as the scrub does.
 const BYTES_A_BUSY_TICK: usize = 16 << 10;
 const BYTES_AN_IDLE_TICK: usize = 512 << 10;
@@ -50,7 +46,7 @@ impl Recount {
         self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
         self.reading.retain(|low| matches!(recount(low, nodes, compactor, env), Err(Unread::Reading(_))));
         if self.pass.is_none() && nodes.edited_at() != self.done_to {
-            let rest_until = *self.rest_until.get_or_insert(env.now + REST);
+            let rest_until = *self.rest_until.get_or_insert(env.now + env.limits.recount_rest);
             self.pass = (env.now >= rest_until).then(|| (nodes.edited_at(), Key::first()));
         }
         if self.reading.is_empty() {
