@@ -1,6 +1,6 @@
 # Bug 101: no build before format 7 can be upgraded a machine at a time
 
-Status: open
+Status: closed. [Only the last release is supported](one-release-to-live-beside.md), and it upgrades a machine at a time. Builds before format 7 still move by backup and restore.
 
 ## How it showed
 

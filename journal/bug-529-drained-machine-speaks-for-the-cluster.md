@@ -1,6 +1,6 @@
 # Bug 529: a drained machine of an old release spoke for the cluster
 
-Status: fixed, but for a new client that hears only from such machines at first.
+Status: fixed. Since [no cluster of format 7 is served](one-release-to-live-beside.md), a client never believes a machine that calls a request for records too new. What follows is the state before that.
 
 **Found by** an independent test of the operator's tools.
 

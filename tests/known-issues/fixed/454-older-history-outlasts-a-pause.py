@@ -1,10 +1,11 @@
 """Three machines run on from images. One returns to its later disk and meets a second, while the third is paused for
 five seconds. Neither has ever heard the third process, which must stand aside all the same when it wakes.
-With `old`, the second machine runs the last release, which tells nobody.
+With `old`, the second machine runs the last release, and with `both` so does the first.
 """
 
 # passes
 # passes: old
+# passes: old both
 
 import os
 import sys

@@ -265,8 +265,8 @@ impl<T> Operation<T> {
     /// Notes the attempt's failure, and returns how long to pause before the next.
     pub fn fail(&mut self, now: Time, attempt: &Attempt, mut failure: Failure, rng: &mut Rng) -> Duration {
         use FailureKind::*;
-        if is_too_new(&failure) && !matches!(self.op, Op::Admin(_)) && !attempt.seen.receipts().is_empty() {
-            // A cluster that gives receipts knows every request for records, so it has left this machine behind.
+        if is_too_new(&failure) && !matches!(self.op, Op::Admin(_)) {
+            // Every cluster that this release serves knows every request for records, so it has left this machine behind.
             (failure.kind, failure.may_be_cut_off) = (Unavailable, true);
         }
         let is_too_new = is_too_new(&failure);

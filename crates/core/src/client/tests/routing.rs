@@ -1,5 +1,6 @@
 //! Finding the leader, and finding the next one.
 
+use crate::admin::AdminRequest;
 use rightlink_tree::GroupId;
 use rightlink_wire::Op;
 
@@ -105,24 +106,24 @@ fn an_oversized_key_is_never_sent() {
 #[test]
 fn a_machine_that_is_too_old_for_a_request_does_not_speak_for_the_others() {
     for seed in 0..20 {
-        let ending = |others: &[Mood]| {
+        let ending = |others: &[Mood], op| {
             let mut world = World::new(seed, others.len() + 1, others.len() + 1);
             world.moods = [others, &[Mood::Outdated]].concat();
-            world.run(get("a"))
+            world.run(op)
         };
-        assert!(ending(&[Mood::Serves(1), Mood::Outdated]).is_ok());
-        assert!(ending(&[Mood::CutOff, Mood::Dead]).is_refused());
+        assert!(ending(&[Mood::Serves(1), Mood::Outdated], get("a")).is_ok());
+        assert!(ending(&[Mood::CutOff, Mood::Dead], get("a")).is_refused());
         for others in [&[][..], &[Mood::Outdated; 6], &[Mood::Outdated, Mood::Dead]] {
-            let Ended { took_ms, completion } = ending(others);
+            let Ended { took_ms, completion } = ending(others, Op::from(&AdminRequest::Roster));
             assert!(matches!(completion.result, Err(Error::Invalid(_))) && took_ms < 100, "{took_ms} ms");
+            assert!(ending(others, get("a")).is_refused());
         }
     }
 }
 
-/// Expected to fail (bug 529). A client without receipts believes the first three machines that it asks.
+/// Bug 529.
 #[test]
-#[should_panic(expected = "drained machines spoke for the cluster")]
-fn known_529_a_new_client_is_served_although_it_first_asks_three_machines_that_are_too_old() {
+fn a_new_client_is_served_although_it_first_asks_three_machines_that_are_too_old() {
     for seed in 0..20 {
         let mut world = World::new(seed, 4, 4);
         world.moods = vec![Mood::Outdated, Mood::Outdated, Mood::Outdated, Mood::Serves(1)];
@@ -132,7 +133,7 @@ fn known_529_a_new_client_is_served_although_it_first_asks_three_machines_that_a
 
 #[test]
 fn a_frozen_machine_does_not_hold_up_the_refusal_of_a_request_that_is_too_new_for_the_others() {
-    for op in [get("a"), put("a")] {
+    for op in [&AdminRequest::Roster, &AdminRequest::Vouch].map(Op::from) {
         let mut world = World::warm(3);
         world.moods = vec![Mood::Outdated, Mood::Outdated, Mood::Frozen];
         world.pass(5000);
