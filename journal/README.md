@@ -77,6 +77,8 @@ that the work began from.
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [continued backups](continued-backups.md) | Links from the change feed, points in time, S3, shares and pruning |
 | [rolling-upgrade](rolling-upgrade.md) | The written format as cluster state, and checks against the last release itself |
+| [one-release-to-live-beside](one-release-to-live-beside.md) | Refusing formats 7 and 8, which come over in two upgrades |
+| [failure-domains](failure-domains.md) | Zones and hosts as hard constraints on placement |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |
 | [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |
@@ -240,7 +242,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
-| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
+| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | fixed |
 | [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | fixed by [segments](segments.md) |
 | [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |
 | [73](bug-73-large-clusters.md) | What large clusters refused, and their restarts from the root | partly fixed |
@@ -270,8 +272,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [97](bug-97-import-gives-up-on-a-slow-cluster.md) | `import` gave up on a cluster that was only slow | fixed |
 | [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
 | [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |
-| [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | fixed |
-| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | not fixed, so such a cluster [moves by a backup](../docs/operations.md#upgrading) |
+| [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | taken back |
+| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | closed, since only the last release is supported |
 | [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
 | [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
@@ -312,7 +314,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
-| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | partly fixed |
+| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
 | [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
 | [498](bug-498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
 | [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |

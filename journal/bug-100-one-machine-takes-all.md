@@ -1,6 +1,6 @@
 # Bug 100: after the loss of a zone, a lone machine was given a copy of the whole database
 
-Status: fixed
+Status: its fix was [taken back](failure-domains.md), since it kept bug 70 open. A lone machine again takes every group that it has room for.
 
 ## How it showed
 

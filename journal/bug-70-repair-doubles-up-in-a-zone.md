@@ -1,6 +1,6 @@
 # Bug 70: a repair left a majority in one zone, although three zones were up
 
-Status: partly fixed
+Status: fixed in format 10, by [making zones and hosts hard constraints](failure-domains.md). What follows is the state before that.
 
 ## How it showed
 

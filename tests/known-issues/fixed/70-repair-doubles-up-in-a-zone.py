@@ -1,12 +1,12 @@
 """Six machines are in four zones, of 2, 2, 1 and 1. A lone machine dies and is repaired. Three zones are
 left, all with room, so none may hold two members of a group.
 
-With `seven`, the zones have 2, 2, 2 and 1. With `two` as well, a zone of two dies instead, which
-is still open: see ../70-lone-machine-after-a-zone-of-two.py.
+With `seven`, the zones have 2, 2, 2 and 1. With `two` as well, a zone of two dies instead.
 """
 
 # passes
 # passes: seven
+# passes: seven two
 
 import glob
 import json

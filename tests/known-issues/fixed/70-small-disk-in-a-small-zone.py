@@ -1,11 +1,12 @@
 """Three zones have four machines each, and a fourth has one, whose disk cannot hold a copy of everything.
 A zone of four dies. Every group must be repaired, the small disk must never fill, and the seats must come to rest.
 
-With `large`, that disk has room, and no zone may then hold a majority of any group. That holds only with `pair`,
-which gives the fourth zone a second machine. See ../70-lone-machine-in-the-third-zone.py for the case without it.
+With `large`, that disk has room, and no zone may then hold a majority of any group.
+`pair` gives the fourth zone a second machine.
 """
 
 # passes
+# passes: large
 # passes: large pair
 
 import json

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use rightlink_client::ScanKey;
-use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{REPLICAS, Ranges};
+use rightlink_protocol::Format;
+use rightlink_protocol::roster::{Domain, REPLICAS, Ranges};
 use rightlink_protocol::storage::WatermarkPlace;
 
 use super::{addresses, health};
@@ -39,7 +39,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(twins(census))
         .chain(super::remains::note(census))
         .chain(super::remains::set_aside_note(census))
-        .chain(crowded_zones(census))
+        .chain(crowded_domains(census))
         .chain(overload(census))
         .chain(health::probations(census));
     distinct(notes)
@@ -80,26 +80,21 @@ fn too_few_machines(census: &Census) -> Option<String> {
     })
 }
 
-/// Names each zone whose loss alone would stop a group. Where every machine is in one zone, that goes without saying.
-fn crowded_zones(census: &Census) -> Vec<String> {
-    let roster = &census.roster;
-    let zones: BTreeSet<_> = roster.machines.values().map(|entry| entry.zone.as_str()).collect();
-    let describe = |&zone: &&str| {
-        let inside =
-            |members: &[MachineId]| members.iter().filter(|id| roster.machines[id].zone == zone).count();
-        let exposed =
-            roster.groups.iter().filter(|(_, entry)| 2 * inside(&entry.members) > entry.members.len());
-        let exposed: Vec<_> = exposed.map(|(&group, _)| group).collect();
-        (!exposed.is_empty()).then(|| {
-            format!(
-                "The loss of zone {} would stop {} ({}). Replicas are moved to prevent that whenever three zones have \
-                 machines that are up and have room.", crate::words::one_line(zone),
-                count(exposed.len(), "group"),
-                list(exposed),
-            )
-        })
+/// Names each zone or host whose loss alone would stop a group. Where every machine is in one, that goes without saying.
+fn crowded_domains(census: &Census) -> Vec<String> {
+    let describe = |(domain, groups): (Domain, Vec<_>)| {
+        let (kind, name) = domain.kind_and_name();
+        let must_wait = matches!(domain, Domain::Host(_)) && census.roster.format() < Format::V10;
+        let when = if must_wait { "after `rightlink upgrade finalize`, " } else { "" };
+        format!(
+            "The loss of {kind} {} would stop {} ({}). Replicas are moved to prevent that {when}whenever three {kind}s \
+             have machines that are up and have room.",
+            crate::words::one_line(name),
+            count(groups.len(), "group"),
+            list(groups),
+        )
     };
-    zones.iter().filter(|zone| zones.len() > 1 && !zone.is_empty()).filter_map(describe).collect()
+    census.roster.groups_at_risk().into_iter().map(describe).collect()
 }
 
 /// Names the machines of which a second process has lately been running.

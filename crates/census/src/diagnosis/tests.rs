@@ -311,6 +311,19 @@ fn a_zone_that_holds_a_majority_is_named() {
 }
 
 #[test]
+fn a_host_that_holds_a_majority_is_named_unless_it_is_the_only_one() {
+    let said = |addresses: [&str; 3]| {
+        let mut census = census([PROVEN, PROVEN, PROVEN], true);
+        census.roster.machines.values_mut().zip(addresses).for_each(|(entry, at)| entry.address = at.into());
+        super::notes(&census).join("\n")
+    };
+    assert!(said(["a:1", "b:1", "b:2"]).contains("The loss of host b would stop 1 group (1)"));
+    for addresses in [["a:1", "b:1", "c:1"], ["a:1", "a:2", "a:3"]] {
+        assert!(!said(addresses).contains("The loss of"));
+    }
+}
+
+#[test]
 fn a_group_with_fewer_than_three_voters_is_a_problem_although_all_its_members_are_sound() {
     for (voters, said) in [(1, "On one disk only: 1 group (1)"), (2, "Serving with a replica missing")] {
         let mut census = census([PROVEN, PROVEN, PROVEN], true);

@@ -43,7 +43,7 @@ pub struct Args {
     /// be in the new cluster. It has no effect once the fork has ended
     #[arg(long, value_name = "OLD-ID")]
     leave_cluster: Option<ClusterId>,
-    /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
+    /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one, or a host
     #[arg(long, value_name = "Z", value_parser = settings::trimmed)]
     zone: Option<String>,
     /// Memory for leaves, in MiB. The node takes up to 256 more. Give it 1024 for every 2 TB of records

@@ -72,6 +72,10 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
             "handoffs": group.freshest().map(|replica| replica.handoffs),
         })
     });
+    let at_risk = census.roster.groups_at_risk().into_iter().map(|(domain, groups)| {
+        let (kind, name) = domain.kind_and_name();
+        json!({ kind: name, "groups": groups })
+    });
     json!({
         "nodes_up": census.nodes_up(),
         "groups": groups.len(),
@@ -93,6 +97,7 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "notes": notes,
         "activities": diagnosis::activities(census),
         "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),
+        "groups_at_risk": at_risk.collect::<Vec<_>>(),
         "group_details": details.collect::<Vec<_>>(),
         "counters": census.counters(),
     })

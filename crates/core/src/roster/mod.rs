@@ -26,6 +26,7 @@
 mod amendment;
 pub mod bounds;
 pub(crate) mod change;
+mod domains;
 mod drain;
 #[cfg(test)]
 mod effects;
@@ -40,7 +41,6 @@ mod repair;
 pub(crate) mod retention;
 pub mod revision_base;
 mod shards;
-pub mod surplus;
 #[cfg(test)]
 mod tests;
 
@@ -54,6 +54,7 @@ use serde::{Deserialize, Serialize};
 use self::amendment::History;
 pub use self::amendment::RosterDelta;
 pub use self::change::{Change, Description, Draft};
+pub use self::domains::{Domain, Domains};
 use self::encoding::EncodedGroupEntry;
 pub use self::encoding::GroupEntryExt;
 use self::holds::Holds;
@@ -200,8 +201,8 @@ pub enum Room {
     LittleMemory {
         percent_used: u32,
     },
-    /// It could hold another replica like its own, but is to be given none beyond its share. It has too little room
-    /// for that, or might end with a seat in every group.
+    /// It could hold another replica like its own, but is to be given none beyond its share, since it has too little
+    /// room for that.
     NoSurplus,
 }
 
@@ -299,7 +300,7 @@ impl Roster {
             ext: GroupEntryExt::founded_in(format),
         };
         let groups: BTreeMap<_, _> =
-            (0..).map(GroupId).zip(planner::first_groups(&machines).into_iter().map(entry)).collect();
+            (0..).map(GroupId).zip(planner::first_groups(&machines, format).into_iter().map(entry)).collect();
         let mut roster = Roster {
             cluster,
             edition: FIRST_EDITION,

@@ -46,11 +46,6 @@ impl MachineEntry {
     pub fn is_first_shard(&self) -> bool {
         self.shard() == 0
     }
-
-    /// Returns a key that the machines of one zone share. A node that names no zone is a zone of its own.
-    pub fn failure_domain(&self) -> (&str, Option<&str>) {
-        (&self.zone, self.zone.is_empty().then(|| self.node()))
-    }
 }
 
 impl Roster {

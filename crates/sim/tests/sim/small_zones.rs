@@ -1,4 +1,4 @@
-//! A lone machine takes over from a lost zone only as far as its limit on seats and its memory allow (bug 70).
+//! A lone machine takes over from a lost zone as far as its memory allows.
 
 use std::time::Duration;
 
@@ -44,45 +44,24 @@ fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
     Ok((doubled_up.count(), needs.max().unwrap_or(0)))
 }
 
-/// Bug 100. Only what the machine says of its room keeps the planner from giving it every group.
+/// Bug 70.
 #[test]
-fn a_lone_machine_is_not_given_every_group_after_the_loss_of_a_zone() -> Result<(), Violation> {
-    let settings = Settings { repair_after: SECOND, ..Settings::default() };
-    let mut world = World::new(Setup { machines: 7, zones: 4, settings, ..Setup::default() });
-    world.await_groups()?;
-    world.run_for(10 * SECOND)?;
-    let in_zone = |zone: &str| -> Vec<_> {
-        world.roster().machines.iter().filter(|(_, entry)| entry.zone == zone).map(|(&id, _)| id).collect()
-    };
-    let (dead, zones) = (in_zone("z1"), ["z0", "z2", "z3"].map(in_zone));
-    let lone = zones.iter().find(|zone| zone.len() == 1).expect("one zone has one machine")[0];
-    dead.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::Kill)))?;
-    world.run_for(30 * SECOND)?;
-    let roster = world.roster().clone();
-    assert!(roster.groups.values().all(|entry| entry.holders().all(|id| !dead.contains(&id))));
-    let groups = || roster.groups.iter().filter(|&(&group, _)| !is_roster_group(group));
-    let seats = groups().filter(|(_, entry)| entry.members.contains(&lone)).count();
-    assert_eq!((seats, groups().count()), (12, 14));
-    world.run_for(10 * SECOND)?;
-    assert_eq!(world.roster().edition, roster.edition, "the roster is still changing");
+fn no_zone_holds_a_majority_although_the_smallest_has_one_machine() -> Result<(), Violation> {
+    assert_eq!(lose_a_zone(Limits::default())?.0, 0);
     Ok(())
 }
 
-/// Expected to fail (bug 70). The machine has the memory for a copy of everything, but is not given one (bug 100).
+/// A copy of everything would take the machine past its limit on leaves.
 #[test]
-#[should_panic(expected = "groups have a majority in one zone")]
-fn known_70_no_zone_holds_a_majority_although_the_smallest_has_one_machine() {
-    let (doubled_up, _) = lose_a_zone(Limits::default()).unwrap();
-    assert!(doubled_up == 0, "{doubled_up} groups have a majority in one zone");
-}
-
-/// Expected to fail (bug 70). Even its share of the seats would take the machine past its limit on leaves. The groups
-/// must still be repaired and come to rest, or else the test fails with another message.
-#[test]
-#[should_panic(expected = "groups have a majority in one zone")]
-fn known_70_no_zone_holds_a_majority_although_the_smallest_is_short_of_memory() {
-    let (_, everything) = lose_a_zone(Limits::default()).unwrap();
-    let metadata_bytes = (everything - everything / 16) as usize;
-    let (doubled_up, _) = lose_a_zone(Limits { metadata_bytes, ..Limits::default() }).unwrap();
-    assert!(doubled_up == 0, "{doubled_up} groups have a majority in one zone");
+fn groups_are_repaired_and_come_to_rest_although_the_smallest_zone_is_short_of_memory()
+-> Result<(), Violation> {
+    let (_, everything) = lose_a_zone(Limits::default())?;
+    let metadata_bytes = everything - everything / 16;
+    let (doubled_up, needed) =
+        lose_a_zone(Limits { metadata_bytes: metadata_bytes as usize, ..Limits::default() })?;
+    assert!(
+        doubled_up > 0 && needed <= metadata_bytes,
+        "{doubled_up} groups, {needed} of {metadata_bytes} bytes"
+    );
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use indicatif::HumanBytes;
 use rightlink_census::{Census, Forecast};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{REPLICAS, Room};
+use rightlink_protocol::roster::{Domain, Domains, MachineEntry, REPLICAS, Room};
 
 use crate::output::{count, list};
 
@@ -14,7 +14,7 @@ const ROOM_FACTOR: u64 = 2;
 
 /// Returns the working machines that would be left.
 pub fn staying(census: &Census, leaving: &BTreeSet<MachineId>) -> Vec<MachineId> {
-    let stays = |(id, entry): (&MachineId, &rightlink_protocol::roster::MachineEntry)| {
+    let stays = |(id, entry): (&MachineId, &MachineEntry)| {
         (!leaving.contains(id) && entry.is_first_shard() && entry.is_usable() && census.is_up(*id))
             .then_some(*id)
     };
@@ -70,19 +70,19 @@ fn trail(census: &Census, staying: &[MachineId]) -> Option<String> {
 }
 
 fn zones(census: &Census, staying: &[MachineId]) -> Option<String> {
-    let spread = |machines: &mut dyn Iterator<Item = &MachineId>| {
-        let zones: BTreeSet<_> =
-            machines.map(|machine| census.roster.machines[machine].failure_domain()).collect();
-        zones.len().min(REPLICAS)
-    };
-    let (now, then) = (spread(&mut census.roster.machines.keys()), spread(&mut staying.iter()));
-    (then < now).then(|| {
-        format!(
-            "only {} would be left, so the loss of one could stop ranges. Add a machine in another zone first, or \
+    let (machines, domains) = (&census.roster.machines, census.roster.domains());
+    let objection = |level: fn(Domains, &MachineEntry) -> Domain| {
+        let now = BTreeSet::from_iter(machines.values().map(|machine| level(domains, machine)));
+        let then = BTreeSet::from_iter(staying.iter().map(|machine| level(domains, &machines[machine])));
+        let lost = now.difference(&then).next().filter(|_| then.len() < REPLICAS)?;
+        let (kind, place) = if matches!(lost, Domain::Host(_)) { ("host", "on") } else { ("zone", "in") };
+        Some(format!(
+            "only {} would be left, so the loss of one could stop ranges. Add a machine {place} another {kind} first, or \
              give --fewer-zones",
-            count(then, "zone")
-        )
-    })
+            count(then.len(), kind)
+        ))
+    };
+    objection(Domains::zone).or_else(|| objection(Domains::host))
 }
 
 /// Runs the planner to the end of the drain, and looks at what each machine would then hold.

@@ -28,7 +28,7 @@ pub struct Args {
     /// The machines, as `rightlink status` names them
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
-    /// Go ahead even if the copies of a key can then no longer be in different zones
+    /// Go ahead even if the copies of a key can then no longer be in different zones, or on different hosts
     #[arg(long)]
     fewer_zones: bool,
     /// Call off a drain that has not finished

@@ -25,14 +25,14 @@ pub fn find(layout: &Layout<'_>, roster: &Roster) -> Option<[Move; 2]> {
     })
 }
 
-/// Finds a seat that `old` can give to `new`, without gathering its group in fewer zones.
+/// Finds a seat that `old` can give to `new`, without gathering its group in fewer zones or hosts.
 fn give(layout: &Layout<'_>, roster: &Roster, old: MachineId, new: MachineId) -> Option<Move> {
     let is_fit = |&group: &GroupId| {
         let members = layout.members(group);
         let mates = Vec::from_iter(members.iter().copied().filter(|&member| member != old));
         !members.iter().any(|&member| roster.is_missing(member))
             && layout.may_join(new, group)
-            && layout.zone_mates(new, &mates) <= layout.zone_mates(old, &mates)
+            && layout.crowding(new, &mates) <= layout.crowding(old, &mates)
     };
     let group = layout.groups_of(old).iter().copied().find(is_fit)?;
     Some(Move { group, old: Some(old), new: Some(new) })

@@ -7,14 +7,15 @@ use rightlink_tree::GroupId;
 use super::shares::Zone;
 use super::{Move, shares};
 use crate::base::planted::planted;
-use crate::roster::{REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
+use crate::roster::{Domain, Domains, REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
 use crate::{Format, MachineId};
 
 /// A machine that is receiving this many replicas is offered no more for the sake of an improvement.
 const ARRIVALS_A_MACHINE: usize = 2;
-/// Improvements are sought for a few machines in each of a few zones, which bounds the time that a plan takes.
+/// Improvements are sought for a few machines on a few hosts in each of a few zones, which bounds the time that a plan takes.
 const ZONES_TRIED: usize = 8;
-const MACHINES_TRIED_IN_A_ZONE: usize = 3;
+const HOSTS_TRIED_IN_A_ZONE: usize = 3;
+const MACHINES_TRIED_ON_A_HOST: usize = 3;
 
 /// The roster's seats, indexed by machine as well as by group. The roster's own group holds no data, so its seats count
 /// toward no machine's load.
@@ -25,6 +26,10 @@ pub struct Layout<'a> {
     limits: Vec<usize>,
     /// Enough zones are up that none need hold a majority of a group.
     can_spread: bool,
+    /// The same holds of hosts.
+    can_spread_over_hosts: bool,
+    /// From format 10 on, hosts count too, and keeping a group's members apart comes before the limits.
+    is_strict: bool,
     /// The members of each group that a planned move changes.
     changed: BTreeMap<GroupId, Vec<MachineId>>,
     moving: BTreeSet<GroupId>,
@@ -32,8 +37,10 @@ pub struct Layout<'a> {
 }
 
 struct Machine {
-    /// An index into the limits. A node that names no zone is a zone of its own.
+    /// An index into the limits.
     zone: usize,
+    /// The same number for all the machines on a host, if the cluster has three hosts or more. Otherwise each has its own.
+    host: MachineId,
     /// The same number for all the shards of a node.
     node: MachineId,
     is_first_shard: bool,
@@ -41,6 +48,8 @@ struct Machine {
     room: Room,
     groups: Vec<GroupId>,
     arrivals: usize,
+    /// It has an arrival that is likely to end, since no member of its group is missing.
+    is_receiving: bool,
 }
 
 impl Machine {
@@ -60,24 +69,34 @@ impl Machine {
 impl<'a> Layout<'a> {
     pub fn of(roster: &'a Roster) -> Layout<'a> {
         let (mut numbers, mut zones, mut machines) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
-        let mut nodes = BTreeMap::new();
+        let (mut nodes, mut hosts) = (BTreeMap::new(), BTreeMap::new());
+        let is_strict = roster.format() >= Format::V10;
+        let domains = if is_strict { roster.domains() } else { Domains::WITHOUT_HOSTS };
+        let has_hosts =
+            BTreeSet::from_iter(roster.machines.values().map(|entry| domains.host(entry))).len() >= REPLICAS;
         for (&id, entry) in &roster.machines {
-            let zone = *numbers.entry(entry.failure_domain()).or_insert(zones.len());
+            let zone = *numbers.entry(domains.zone(entry)).or_insert(zones.len());
             zones.resize(numbers.len(), Zone::default());
             let is_usable = roster.may_seat(id);
             zones[zone].staying += usize::from(!entry.draining);
             zones[zone].usable += usize::from(is_usable);
             let (node, is_first_shard) = (*nodes.entry(entry.node()).or_insert(id), entry.is_first_shard());
+            let host = match domains.host(entry) {
+                host @ Domain::Host(_) if has_hosts => *hosts.entry(host).or_insert(id),
+                _ => id,
+            };
             machines.insert(
                 id,
                 Machine {
                     zone,
+                    host,
                     node,
                     is_first_shard,
                     is_usable,
                     room: entry.room,
                     groups: Vec::new(),
                     arrivals: 0,
+                    is_receiving: false,
                 },
             );
         }
@@ -86,14 +105,29 @@ impl<'a> Layout<'a> {
                 let machine =
                     machines.get_mut(member).expect("a machine is removed only once it has no seat");
                 machine.groups.push(group);
-                machine.arrivals += usize::from(entry.arriving().contains(member));
+                if entry.arriving().contains(member) {
+                    machine.arrivals += 1;
+                    machine.is_receiving |= !entry.members.iter().any(|&member| roster.is_missing(member));
+                }
             }
         }
         let limits = shares::seat_limits(&zones, roster.tree_groups().count());
         let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
         let moving = moving.map(|(&group, _)| group).collect();
         let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
-        Layout { roster, machines, limits, can_spread, changed: BTreeMap::new(), moving, moves: Vec::new() }
+        let hosts_up = machines.values().filter(|machine| machine.is_usable).map(|machine| machine.host);
+        let can_spread_over_hosts = BTreeSet::from_iter(hosts_up).len() >= REPLICAS;
+        Layout {
+            roster,
+            machines,
+            limits,
+            can_spread,
+            can_spread_over_hosts,
+            is_strict,
+            changed: BTreeMap::new(),
+            moving,
+            moves: Vec::new(),
+        }
     }
 
     pub fn into_moves(self) -> Vec<Move> {
@@ -137,6 +171,12 @@ impl<'a> Layout<'a> {
         self.can_spread && room == Room::Enough && arrivals == 0
     }
 
+    /// Whether `machine` may now be given a seat beyond its limit, to keep the members of a group apart.
+    pub fn may_exceed_limit_to_spread(&self, machine: MachineId) -> bool {
+        let Machine { room, is_receiving, .. } = self.machines[&machine];
+        self.is_strict && room == Room::Enough && !is_receiving
+    }
+
     /// The machines that are beyond their limits and short of room, with their groups.
     pub fn overdrawn(&self) -> Vec<(MachineId, Vec<GroupId>)> {
         let is_overdrawn = |machine: &Machine| {
@@ -162,13 +202,26 @@ impl<'a> Layout<'a> {
             && (!holders.any(is_sibling) || planted!(SeatsIgnoreNodes))
     }
 
-    pub fn share_a_zone(&self, one: MachineId, other: MachineId) -> bool {
-        self.machines[&one].zone == self.machines[&other].zone
+    /// Measures how many of `members`, other than `machine` itself, would be lost with it. One on its host counts for
+    /// more than all those in its zone.
+    pub fn crowding(&self, machine: MachineId, members: &[MachineId]) -> usize {
+        self.weigh_neighbours(machine, members, true)
     }
 
-    /// How many of `members`, other than `machine` itself, are in its zone.
-    pub fn zone_mates(&self, machine: MachineId, members: &[MachineId]) -> usize {
-        members.iter().filter(|&&member| member != machine && self.share_a_zone(machine, member)).count()
+    /// Measures the part of that which no limit on seats excuses, since three zones or three hosts are up.
+    pub fn forbidden_crowding(&self, machine: MachineId, members: &[MachineId]) -> usize {
+        let applies = self.is_strict && (self.can_spread || self.can_spread_over_hosts);
+        if applies { self.weigh_neighbours(machine, members, self.can_spread) } else { 0 }
+    }
+
+    fn weigh_neighbours(&self, machine: MachineId, members: &[MachineId], counts_zones: bool) -> usize {
+        let own = &self.machines[&machine];
+        let others = members.iter().filter(|&&member| member != machine).map(|member| &self.machines[member]);
+        let weight = |other: &Machine| {
+            ROSTER_REPLICAS * usize::from(other.host == own.host)
+                + usize::from(counts_zones && other.zone == own.zone)
+        };
+        others.map(weight).sum()
     }
 
     /// How many of `mates` share no group with `machine`, other than `group`.
@@ -184,19 +237,19 @@ impl<'a> Layout<'a> {
         mates.filter(|&mate| !is_known(mate)).count()
     }
 
-    /// Five if there are machines for that many without a majority in one of three zones, and otherwise three. A missing
+    /// Five if there are hosts for that many without a majority in one of three zones, and otherwise three. A missing
     /// machine ceases to count once all its other seats have been given away.
     pub fn roster_size(&self) -> usize {
-        let mut zones = BTreeMap::<usize, usize>::new();
+        let mut zones = BTreeMap::<usize, BTreeSet<MachineId>>::new();
         for (&id, machine) in self.machines.iter().filter(|(_, machine)| machine.is_first_shard) {
             let is_replaced = self.roster.is_missing(id) && machine.groups.is_empty();
             if !is_replaced && !self.roster.is_draining(id) {
-                *zones.entry(machine.zone).or_default() += 1;
+                zones.entry(machine.zone).or_default().insert(machine.host);
             }
         }
         let most_in_a_zone = if zones.len() < REPLICAS { usize::MAX } else { ROSTER_REPLICAS / 2 };
-        let candidates: usize = zones.into_values().map(|machines| machines.min(most_in_a_zone)).sum();
-        if candidates >= ROSTER_REPLICAS {
+        let candidates: usize = zones.values().map(|hosts| hosts.len().min(most_in_a_zone)).sum();
+        if candidates.min(BTreeSet::from_iter(zones.values().flatten()).len()) >= ROSTER_REPLICAS {
             ROSTER_REPLICAS
         } else {
             self.roster.staying_nodes().min(REPLICAS)
@@ -206,25 +259,31 @@ impl<'a> Layout<'a> {
     /// The machine to take the seat of `old`, or a new seat.
     ///
     /// Among those that have room, which an empty group does not need, these are wanted in this order: that it stays within
-    /// its limit; a zone that the other members are not in; a copy that it has already; in a repair in format 8, the fewest
+    /// its limit; a host and a zone that the other members are not in; a copy that it has already; in a repair, the fewest
     /// replicas on their way to it, so that many disks share the work; the fewest seats; and the fewest
-    /// new pairs of machines that share a group, since two failures stop a range only in such a pair.
+    /// new pairs of machines that share a group, since two failures stop a range only in such a pair. But a machine with
+    /// ample room goes beyond its limit if that avoids [forbidden crowding](Layout::forbidden_crowding).
     ///
     /// Room is judged by a machine's largest replica, and with a margin. So if none has it, the seat goes to a machine
     /// whose memory would hold an average replica. Failing that, a group that lacks a copy takes the machine with the most
     /// memory left, although that may stop the puts of all its groups: the data comes first. A full disk would hold no
     /// copy, so it is offered only a new seat, whose group may be very small.
     pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
+        self.choose(group, old).map(|(machine, _)| machine)
+    }
+
+    /// Returns the successor, and whether it should first finish the copy that it is receiving.
+    fn choose(&self, group: GroupId, old: Option<MachineId>) -> Option<(MachineId, bool)> {
         let (entry, members) = (&self.roster.groups[&group], self.members(group));
         let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
         let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
         let usable =
             || self.machines.iter().filter(|&(&id, machine)| machine.is_usable && self.may_join(id, group));
-        let candidates = usable().filter(|(_, machine)| machine.has_room() || !needs_room);
+        let candidates = || usable().filter(|(_, machine)| machine.has_room() || !needs_room);
         let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
         let spreads = lacks_a_copy && needs_room && self.roster.format() >= Format::V8;
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
-            let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room());
+            let fit = (self.excess_with(id, group), self.crowding(id, &mates), !machine.has_room());
             let has_copy = entry.leaving().contains(&id);
             let copies_under_way = if spreads { machine.arrivals } else { 0 };
             (
@@ -241,40 +300,67 @@ impl<'a> Layout<'a> {
                     (machine.percent_used_with_another()?, entry.leaving().contains(&id));
                 let excess = if has_copy { 0 } else { percent.saturating_sub(100) };
                 (excess == 0 || lacks_a_copy)
-                    .then(|| (excess, self.zone_mates(id, &mates), !has_copy, percent, id))
+                    .then(|| (excess, self.crowding(id, &mates), !has_copy, percent, id))
             });
             ranked.min().map(|(.., id)| id)
         };
         let last_resort = || usable().filter(|_| old.is_none()).min_by_key(rank).map(|(&id, _)| id);
-        candidates.min_by_key(rank).map(|(&id, _)| id).or_else(by_memory).or_else(last_resort)
+        let Some((&usual, _)) = candidates().min_by_key(rank) else {
+            return by_memory().or_else(last_resort).map(|machine| (machine, false));
+        };
+        let crowding = |id| self.forbidden_crowding(id, &mates);
+        let usual_crowding = crowding(usual);
+        let apart = candidates()
+            .take_while(|_| usual_crowding > 0)
+            .filter(|&(&id, machine)| machine.room == Room::Enough && crowding(id) < usual_crowding)
+            .min_by_key(|candidate @ &(&id, machine)| (crowding(id), machine.is_receiving, rank(candidate)));
+        Some(apart.map_or((usual, false), |(&id, machine)| (id, needs_room && machine.is_receiving)))
     }
 
     /// The machines that an improvement may give a seat to: the least loaded of each zone, those with fewer seats first.
     pub fn takers(&self) -> Vec<MachineId> {
-        let is_free = |machine: &Machine| {
-            machine.is_usable && machine.has_room() && machine.arrivals < ARRIVALS_A_MACHINE
+        self.least_loaded(|_, machine| machine.arrivals < ARRIVALS_A_MACHINE)
+    }
+
+    /// The same, among those that may now take a seat which spreads a group.
+    pub fn takers_to_spread(&self) -> Vec<MachineId> {
+        self.least_loaded(|id, machine| {
+            self.may_exceed_limit_to_spread(id) || (self.is_below_limit(id) && !machine.is_receiving)
+        })
+    }
+
+    fn least_loaded(&self, is_free: impl Fn(MachineId, &Machine) -> bool) -> Vec<MachineId> {
+        let may_take = |&(&id, machine): &(&MachineId, &Machine)| {
+            machine.is_usable && machine.has_room() && is_free(id, machine)
         };
-        let mut takers: Vec<_> = self.machines.iter().filter(|(_, machine)| is_free(machine)).collect();
+        let mut takers: Vec<_> = self.machines.iter().filter(may_take).collect();
         takers.sort_by_key(|(_, machine)| machine.groups.len());
-        let mut tried = BTreeMap::<usize, usize>::new();
+        let mut tried = BTreeMap::<usize, BTreeMap<MachineId, usize>>::new();
         takers.retain(|(_, machine)| {
             if tried.len() == ZONES_TRIED && !tried.contains_key(&machine.zone) {
                 return false;
             }
-            let in_zone = tried.entry(machine.zone).or_default();
-            *in_zone += 1;
-            *in_zone <= MACHINES_TRIED_IN_A_ZONE
+            let hosts = tried.entry(machine.zone).or_default();
+            if hosts.len() == HOSTS_TRIED_IN_A_ZONE && !hosts.contains_key(&machine.host) {
+                return false;
+            }
+            let on_host = hosts.entry(machine.host).or_default();
+            *on_host += 1;
+            *on_host <= MACHINES_TRIED_ON_A_HOST
         });
         takers.into_iter().map(|(&id, _)| id).collect()
     }
 
     /// Plans to give the seat of `old`, or a new seat, to its successor. Returns whether there is one.
+    ///
+    /// A successor that is beyond its limit takes over one seat at a time, so that it can say after each whether it has
+    /// room for more. The others are left for a later plan.
     pub fn replace(&mut self, group: GroupId, old: Option<MachineId>) -> bool {
-        let new = self.successor(group, old);
-        if new.is_some() {
-            self.make(Move { group, old, new });
+        let Some((new, is_busy)) = self.choose(group, old) else { return false };
+        if !is_busy || old.is_none() {
+            self.make(Move { group, old, new: Some(new) });
         }
-        new.is_some()
+        true
     }
 
     /// Adds a move to the plan.
@@ -289,7 +375,7 @@ impl<'a> Layout<'a> {
             }
             if let Some(new) = new.and_then(|id| self.machines.get_mut(&id)) {
                 new.groups.push(group);
-                new.arrivals += 1;
+                (new.arrivals, new.is_receiving) = (new.arrivals + 1, true);
             }
         }
         self.moving.insert(group);

@@ -10,7 +10,8 @@
 //! 2. A member that its group has given up on. The groups that can bear the fewest further failures come first.
 //! 3. A member that is being drained.
 //! 4. A machine that has seats beyond its limit, and has run short of room.
-//! 5. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
+//! 5. From format 10 on, a group with two members in one zone or on one host, although three of those are up and have room.
+//! 6. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
 //!    sums without raising the first, so such moves come to an end. They go beyond a machine's limit only while it has
 //!    ample room. From format 9 on, a gap that no one move can narrow may take a [`detour`].
 
@@ -52,6 +53,7 @@ pub fn plan(roster: &Roster) -> Vec<Move> {
     if roster.recovery().is_none() {
         vacate(&mut layout, roster);
         relieve(&mut layout, roster);
+        spread(&mut layout, roster);
         // While machines are coming or going, a move that is made now might only have to be made again.
         let is_steady = repairs == 0
             && !roster.in_outage
@@ -80,14 +82,14 @@ fn complete_groups(layout: &mut Layout<'_>, roster: &Roster) {
         while layout.members(group).len() > size {
             let members = layout.members(group);
             let old = members.iter().copied().max_by_key(|&member| {
-                (roster.is_draining(member), roster.is_missing(member), layout.zone_mates(member, members))
+                (roster.is_draining(member), roster.is_missing(member), layout.crowding(member, members))
             });
             layout.make(Move { group, old, new: None });
         }
     }
 }
 
-/// Returns how many groups are being repaired.
+/// Returns how many groups are being repaired, or wait only for their successors to be free.
 fn repair(layout: &mut Layout<'_>, roster: &Roster) -> usize {
     let missing = |machines: &[MachineId]| machines.iter().filter(|&&id| roster.is_missing(id)).count();
     // A group that has since lost another member may be stuck, and must not hold up the rest.
@@ -114,14 +116,16 @@ fn repair(layout: &mut Layout<'_>, roster: &Roster) -> usize {
 
 /// A group changes one member at a time, so that a machine whose roster is a little behind still finds it.
 fn vacate(layout: &mut Layout<'_>, roster: &Roster) {
+    let mut waiting = 0;
     for (&group, entry) in &roster.groups {
         // A retiring group is not worth copying, unless it would otherwise be short of a copy meanwhile.
         let must_go = |&member: &MachineId| {
             roster.is_draining(member) && (entry.stage != Stage::Retiring || roster.is_missing(member))
         };
         let old = entry.members.iter().copied().filter(must_go).max_by_key(|&id| roster.is_missing(id));
-        if old.is_some() && !layout.is_moving(group) && layout.groups_moving() < MOST_MOVES_TO_DRAIN {
-            layout.replace(group, old);
+        if old.is_some() && !layout.is_moving(group) && layout.groups_moving() + waiting < MOST_MOVES_TO_DRAIN
+        {
+            waiting += usize::from(layout.replace(group, old) && !layout.is_moving(group));
         }
     }
 }
@@ -137,11 +141,51 @@ fn relieve(layout: &mut Layout<'_>, roster: &Roster) {
         let is_whole = |group| !layout.members(group).iter().any(|&member| roster.is_missing(member));
         let is_at_rest = |group| !layout.is_moving(group) && roster.stage_of(group) == Some(Stage::Open);
         let movable = groups.into_iter().filter(|&group| is_at_rest(group) && is_whole(group));
-        let relief = movable
-            .filter_map(|group| Some((group, layout.successor(group, Some(old))?)))
-            .find(|&(group, new)| layout.has_room(new) && layout.excess_with(new, group) == 0);
+        let relief = movable.filter_map(|group| Some((group, layout.successor(group, Some(old))?))).find(
+            |&(group, new)| {
+                layout.has_room(new)
+                    && (layout.excess_with(new, group) == 0 || layout.may_exceed_limit_to_spread(new))
+            },
+        );
         if let Some((group, new)) = relief {
             layout.make(Move { group, old: Some(old), new: Some(new) });
+        }
+    }
+}
+
+/// Takes members out of the zones and off the hosts that hold too many of their groups. Unlike an improvement, this does not wait
+/// for the cluster to be steady, since the loss of that zone or host could lose acknowledged writes.
+fn spread(layout: &mut Layout<'_>, roster: &Roster) {
+    let is_whole = |members: &[MachineId]| !members.iter().any(|&member| roster.is_missing(member));
+    let is_under_way = |&&group: &&GroupId| layout.is_moving(group) && is_whole(layout.members(group));
+    let mut under_way = roster.groups.keys().filter(is_under_way).count();
+    let mut takers = None;
+    for (&group, GroupEntry { members, stage, .. }) in &roster.groups {
+        if under_way >= MOST_MOVES_TO_IMPROVE {
+            return;
+        }
+        if layout.is_moving(group) || *stage != Stage::Open || !is_whole(members) {
+            continue;
+        }
+        let mut moves = Vec::new();
+        for &old in members.iter().filter(|&&old| layout.forbidden_crowding(old, members) > 0) {
+            let mates = Vec::from_iter(members.iter().copied().filter(|&member| member != old));
+            let candidates = match is_roster_group(group) {
+                true => &Vec::from_iter(layout.successor(group, Some(old))),
+                false => &*takers.get_or_insert_with(|| layout.takers_to_spread()),
+            };
+            for &new in candidates {
+                let gain = layout
+                    .forbidden_crowding(old, &mates)
+                    .saturating_sub(layout.forbidden_crowding(new, &mates));
+                if gain > 0 && layout.may_join(new, group) {
+                    moves.push((Reverse(gain), layout.seats(new), Reverse(layout.seats(old)), old, new));
+                }
+            }
+        }
+        if let Some((.., old, new)) = moves.into_iter().min() {
+            layout.make(Move { group, old: Some(old), new: Some(new) });
+            (under_way, takers) = (under_way + 1, None);
         }
     }
 }
@@ -165,7 +209,7 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
     for (&group, GroupEntry { members, .. }) in &roster.groups {
         if !layout.is_moving(group) && !members.iter().any(|&member| roster.is_missing(member)) {
             let is_ill_placed =
-                |&old: &MachineId| layout.seats(old) > fewest + 1 || layout.zone_mates(old, members) > 0;
+                |&old: &MachineId| layout.seats(old) > fewest + 1 || layout.crowding(old, members) > 0;
             offered.extend(members.iter().copied().filter(is_ill_placed).map(|old| (group, old)));
         }
     }
@@ -173,14 +217,14 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
         let rank = |&(group, old): &(GroupId, MachineId)| {
             let members = layout.members(group);
             let mates = || members.iter().copied().filter(move |&member| member != old);
-            let zone_mates_then = mates().filter(|&mate| layout.share_a_zone(new, mate)).count();
-            let zones_gained = layout.zone_mates(old, members).checked_sub(zone_mates_then)?;
+            let crowding_then = layout.crowding(new, members) - layout.crowding(new, &[old]);
+            let spread_gained = layout.crowding(old, members).checked_sub(crowding_then)?;
             let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
             let fits = layout.excess_with(new, group) == 0 || layout.may_exceed_limit(new);
-            ((narrows_a_gap || zones_gained > 0) && fits && layout.may_join(new, group)).then(|| {
+            ((narrows_a_gap || spread_gained > 0) && fits && layout.may_join(new, group)).then(|| {
                 let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
                 (
-                    Reverse(zones_gained),
+                    Reverse(spread_gained),
                     strangers(new) - strangers(old),
                     Reverse(layout.seats(old)),
                     group,

@@ -4,18 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
+use rightlink_tree::GroupId;
+use rightlink_wire::host_of;
 
-use crate::roster::surplus::risks_taking_every_group;
-use crate::roster::{Applicant, Change, Description, FIRST_GROUP, Room, Roster, Settings, is_roster_group};
-use crate::{ClusterId, MachineId, Start};
+use crate::roster::{
+    Applicant, Change, Description, FIRST_GROUP, MachineEntry, Room, Roster, Settings, is_roster_group,
+};
+use crate::{ClusterId, Format, MachineId, Start};
 
 struct History {
     roster: Roster,
     rng: Rng,
     /// The zones that new machines are drawn from. A zone that is listed more often grows larger.
     zones: Vec<String>,
-    /// The room on each machine's disk and in its memory. It is ample unless it is listed.
-    rooms: BTreeMap<MachineId, Room>,
 }
 
 impl History {
@@ -25,7 +26,7 @@ impl History {
             (0..rng.usize(1..=5)).flat_map(|zone| vec![format!("z{zone}"); rng.usize(1..=4)]).collect();
         let applicants: Vec<_> = (0..machines).map(|_| applicant(&zones, &mut rng)).collect();
         let roster = Roster::found(ClusterId(1), Settings::default(), &applicants);
-        History { roster, rng, zones, rooms: BTreeMap::new() }
+        History { roster, rng, zones }
     }
 
     fn any_machine(&mut self) -> MachineId {
@@ -150,17 +151,7 @@ fn cluster(zones: &[(&str, usize)]) -> Roster {
 }
 
 fn history_of(roster: Roster) -> History {
-    History { roster, rng: Rng::with_seed(0), zones: Vec::new(), rooms: BTreeMap::new() }
-}
-
-#[test]
-fn a_lone_machine_does_not_inherit_a_lost_zone() {
-    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
-    history.report_rooms();
-    history.lose(&[9, 10, 11, 12].map(MachineId));
-    history.roster.finish_moves();
-    let seats = seats_by_machine(&history.roster);
-    assert_eq!((seats[&MachineId(9)], seats[&MachineId(13)]), (0, 13), "{seats:?}");
+    History { roster, rng: Rng::with_seed(0), zones: Vec::new() }
 }
 
 const LONE: MachineId = MachineId(13);
@@ -168,36 +159,18 @@ const PAIR: [MachineId; 2] = [MachineId(31), MachineId(32)];
 
 impl History {
     fn describe(&mut self, machine: MachineId, room: Room) {
-        self.rooms.insert(machine, room);
-        self.roster.apply(self.report_of(machine));
+        let zone = self.roster.machines[&machine].zone.clone();
+        self.roster.apply(Change::Describe(machine, Description { zone, room }));
     }
 
-    /// What a real machine would say of itself.
-    fn report_of(&self, machine: MachineId) -> Change {
-        let room = match self.rooms.get(&machine).copied().unwrap_or(Room::Enough) {
-            Room::Enough if risks_taking_every_group(&self.roster, machine) => Room::NoSurplus,
-            room => room,
-        };
-        Change::Describe(machine, Description { zone: self.roster.machines[&machine].zone.clone(), room })
-    }
-
-    /// Has every machine that is up report its room. Returns how many entries that changed.
-    fn report_rooms(&mut self) -> usize {
-        let before = self.roster.machines.clone();
-        let up = before.iter().filter(|(_, entry)| !entry.missing);
-        let reports: Vec<_> = up.map(|(&id, _)| self.report_of(id)).collect();
-        self.roster.apply_all(reports);
-        self.roster.machines.iter().filter(|(id, entry)| before[id].room != entry.room).count()
-    }
-
-    /// Completes every move, with the machines' reports between one round of moves and the next.
+    /// Completes every move.
     fn come_to_rest(&mut self) {
-        assert!((0..1000).any(|_| self.report_rooms() == 0 && !self.end_current_moves()), "moves never end");
+        assert!((0..1000).any(|_| !self.end_moves(|_| true)), "moves never end");
     }
 
-    /// Returns whether any were under way.
-    fn end_current_moves(&mut self) -> bool {
-        let reports: Vec<_> = (self.roster.groups.iter())
+    /// Completes the current moves of some groups. Returns whether any were under way.
+    fn end_moves(&mut self, is_chosen: impl Fn(GroupId) -> bool) -> bool {
+        let reports: Vec<_> = (self.roster.groups.iter().filter(|&(&group, _)| is_chosen(group)))
             .filter_map(|(&group, entry)| Some((group, entry.reseating.as_ref()?.edition)))
             .map(|(group, edition)| Change::Settled { group, edition })
             .collect();
@@ -207,7 +180,6 @@ impl History {
     }
 
     fn lose_zone(&mut self, zone: &str) {
-        self.report_rooms();
         let in_zone = self.roster.machines.iter().filter(|(_, entry)| entry.zone == zone);
         self.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
         self.come_to_rest();
@@ -219,15 +191,6 @@ fn lone_survivor(room: Room) -> History {
     let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
     history.describe(LONE, room);
     history.lose_zone("c");
-    history
-}
-
-/// Returns that cluster as an earlier build left it. Its lone machine claimed ample room, and is in every group.
-fn lone_heir() -> History {
-    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
-    history.lose(&[9, 10, 11, 12].map(MachineId));
-    history.roster.finish_moves();
-    assert_spread(&history.roster, "as an earlier build left it");
     history
 }
 
@@ -258,100 +221,16 @@ fn assert_spread_without_any_zone(sizes: [usize; 4]) {
 
 #[test]
 fn no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four() {
-    let sizes = [[4, 4, 4, 2], [10, 10, 3, 2], [30, 30, 30, 2], [7, 1, 1, 1]];
+    let sizes = [
+        [4, 4, 4, 2],
+        [10, 10, 3, 2],
+        [30, 30, 30, 2],
+        [7, 1, 1, 1],
+        [2, 2, 2, 1],
+        [4, 4, 4, 1],
+        [10, 10, 10, 1],
+    ];
     sizes.into_iter().for_each(assert_spread_without_any_zone);
-}
-
-/// The next three tests end at the first zone, and so do not reach this case.
-#[test]
-fn no_zone_holds_a_majority_after_the_repair_of_a_lone_machine() {
-    for size in [2, 4, 10] {
-        let mut history = history_of(cluster(&[("a", size), ("b", size), ("c", size), ("d", 1)]));
-        history.lose_zone("d");
-        assert_spread(&history.roster, &format!("zones of {size}"));
-    }
-}
-
-/// Expected to fail (bug 70), like the next two. The lone machine would need a seat in every group.
-#[test]
-#[should_panic(expected = "without a: group")]
-fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_two_and_a_lone_machine() {
-    assert_spread_without_any_zone([2, 2, 2, 1]);
-}
-
-#[test]
-#[should_panic(expected = "without a: group")]
-fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_four_and_a_lone_machine() {
-    assert_spread_without_any_zone([4, 4, 4, 1]);
-}
-
-#[test]
-#[should_panic(expected = "without a: group")]
-fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_ten_and_a_lone_machine() {
-    assert_spread_without_any_zone([10, 10, 10, 1]);
-}
-
-/// Half of the groups would not restore the spread, so it keeps to one and a half times the mean.
-#[test]
-fn a_lone_machine_in_a_large_cluster_is_given_no_seat_beyond_its_limit() {
-    let mut history = history_of(cluster(&[("a", 30), ("b", 30), ("c", 30), ("misspelt", 1)]));
-    history.lose_zone("c");
-    assert_eq!(seats_by_machine(&history.roster)[&MachineId(91)], 13);
-}
-
-#[test]
-fn a_machine_that_names_no_zone_or_has_outlived_its_own_does_not_inherit_a_lost_zone() {
-    for (zone, machines) in [("", 1), ("d", 2)] {
-        let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10), (zone, machines)]));
-        history.lose(&PAIR[1..machines]);
-        history.come_to_rest();
-        history.lose_zone("c");
-        let (seats, groups) = (seats_by_machine(&history.roster), history.roster.tree_groups().count());
-        assert!(seats[&PAIR[0]] <= groups / 2, "zone {zone:?}: {seats:?}");
-    }
-}
-
-/// Each report is an entry in the roster's log.
-#[test]
-fn no_machine_declines_seats_where_each_is_a_zone_of_its_own() {
-    for machines in [1, 2, 3, 4, 5, 1000] {
-        let names: Vec<_> = (0..machines).map(|zone| format!("z{zone}")).collect();
-        for zones in [vec![("", machines)], names.iter().map(|name| (name.as_str(), 1)).collect()] {
-            let mut roster = cluster(&zones);
-            // It takes long to ask all of a thousand, and they are alike.
-            let declines = |roster: &Roster| {
-                roster.machines.keys().take(5).any(|&id| risks_taking_every_group(roster, id))
-            };
-            assert!(!declines(&roster), "{machines} machines");
-            roster.apply(Change::Missing(MachineId(1)));
-            assert!(!declines(&roster), "{machines} machines, of which one is missing");
-        }
-    }
-}
-
-/// Otherwise a replacement that joined the zone of a dead machine would have all the others change their entries.
-#[test]
-fn no_machine_declines_seats_among_many_zones() {
-    let roster = cluster(&[("", 998), ("a", 2)]);
-    assert!(!roster.machines.keys().any(|&id| risks_taking_every_group(&roster, id)));
-}
-
-#[test]
-fn few_machines_decline_seats_and_their_reports_cause_no_more() {
-    for seed in 0..100 {
-        let mut history = History::new(seed, 3 + seed as u32 % 20);
-        for step in 0..8 {
-            history.step();
-            history.report_rooms();
-            assert_eq!(history.report_rooms(), 0, "seed {seed}, step {step}");
-            history.come_to_rest();
-            let up = history.roster.machines.values().filter(|entry| !entry.missing);
-            assert!(
-                up.filter(|entry| entry.room == Room::NoSurplus).count() <= 3,
-                "seed {seed}, step {step}"
-            );
-        }
-    }
 }
 
 /// Returns three zones of ten machines and one of two, with so much room, after the repair of one of the three.
@@ -362,52 +241,172 @@ fn surviving_pair(rooms: [Room; 2]) -> History {
     history
 }
 
-/// Expected to fail (bug 70). Neither machine is alone, so only their room is to blame.
 #[test]
-#[should_panic(expected = "after the repair: group")]
-fn known_70_no_zone_holds_a_majority_although_the_smallest_has_no_room_to_spare() {
-    assert_spread(&surviving_pair([Room::NoSurplus; 2]).roster, "after the repair");
+fn no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room() {
+    for other in [Room::LittleDisk, Room::NoSurplus] {
+        assert_spread(&surviving_pair([Room::Enough, other]).roster, "after the repair");
+    }
 }
 
 #[test]
-fn a_machine_whose_only_neighbour_is_full_is_given_no_more_than_half_of_the_groups() {
-    let roster = surviving_pair([Room::Enough, Room::LittleDisk]).roster;
-    assert_eq!(seats_by_machine(&roster)[&PAIR[0]], roster.tree_groups().count() / 2);
-}
-
-/// The planner stops giving a machine seats before it is full, so this is how a small disk usually ends.
-#[test]
-fn a_machine_whose_only_neighbour_has_no_room_to_spare_is_given_no_more_than_half_of_the_groups() {
-    let mut history = surviving_pair([Room::Enough, Room::NoSurplus]);
-    assert_eq!(seats_by_machine(&history.roster)[&PAIR[0]], history.roster.tree_groups().count() / 2);
+fn groups_are_repaired_and_named_while_the_third_zone_has_no_room_and_are_spread_once_it_has() {
+    let mut history = surviving_pair([Room::NoSurplus; 2]);
+    let roster = &history.roster;
+    assert!(roster.groups.values().all(|entry| entry.holders().all(|id| !roster.is_missing(id))));
+    let lacks_the_pair =
+        roster.tree_groups().filter(|(_, entry)| !entry.members.iter().any(|id| PAIR.contains(id)));
+    let lacking = BTreeSet::from_iter(lacks_the_pair.map(|(group, _)| group));
+    assert_eq!(BTreeSet::from_iter(roster.groups_at_risk().into_values().flatten()), lacking);
+    assert_eq!(lacking.len(), 64 - 2 * 13);
 
     history.describe(PAIR[1], Room::Enough);
     history.come_to_rest();
-    assert_spread(&history.roster, "once both have room");
-    // Neither declines for the sake of the other's declining, whatever they last said.
-    history.roster.apply_all(
-        PAIR.map(|id| Change::Describe(id, Description { zone: "d".into(), room: Room::NoSurplus })),
-    );
-    assert!(!PAIR.iter().any(|&id| risks_taking_every_group(&history.roster, id)));
+    assert_spread(&history.roster, "once one has room");
 }
 
-/// Expected to fail (bug 70). The zone has the room, but all on one machine.
+/// A drain lasts for as long as one of the machine's groups has no majority.
 #[test]
-#[should_panic(expected = "after the repair: group")]
-fn known_70_no_zone_holds_a_majority_although_only_one_machine_of_the_smallest_has_room() {
-    assert_spread(&surviving_pair([Room::Enough, Room::LittleDisk]).roster, "after the repair");
+fn groups_are_spread_although_a_drain_is_stuck() {
+    let mut history = lone_survivor(Room::NoSurplus);
+    let stuck = history.roster.groups.iter().find(|(_, entry)| entry.members.contains(&MachineId(1)));
+    let stuck = *stuck.unwrap().0;
+    history.roster.apply(Change::Drain(MachineId(1)));
+    history.describe(LONE, Room::Enough);
+    assert!((0..1000).any(|_| !history.end_moves(|group| group != stuck)));
+    assert!(history.roster.is_draining(MachineId(1)));
+    assert!(history.roster.groups_at_risk().into_values().flatten().all(|group| group == stuck));
 }
 
-/// In the other random histories, every machine offers to take seats beyond its limit.
+/// The lone machine takes one seat at a time, and the other groups wait for it.
 #[test]
-fn declined_seats_leave_no_zone_a_majority_while_every_machine_is_up() {
-    for seed in 0..100 {
-        let mut history = History::new(seed, 3 + seed as u32 % 20);
-        for step in 0..8 {
-            history.come_to_rest();
-            check(&history.roster, &format!("seed {seed}, step {step}"));
-            history.step();
+fn no_step_of_a_repair_gives_a_zone_a_majority_while_a_lone_machine_has_room() {
+    let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10), ("d", 1)]));
+    history.lose(&Vec::from_iter((21..=30).map(MachineId)));
+    while history.end_moves(|_| true) {
+        let roster = &history.roster;
+        let receiving = roster.tree_groups().filter(|(_, entry)| entry.arriving().contains(&PAIR[0])).count();
+        assert!(receiving <= 1 || seats_by_machine(roster)[&PAIR[0]] <= 13);
+        assert_eq!(roster.groups_at_risk(), BTreeMap::new());
+    }
+    assert_spread(&history.roster, "after the repair");
+}
+
+#[test]
+fn a_repair_does_not_wait_for_a_copy_from_a_group_that_has_lost_another_member() {
+    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
+    history.lose(&[9, 10, 11, 12].map(MachineId));
+    while seats_by_machine(&history.roster)[&LONE] < 16 {
+        assert!(history.end_moves(|_| true));
+    }
+    let receiving = |roster: &Roster| {
+        Vec::from_iter(
+            roster.tree_groups().filter(|(_, entry)| entry.arriving() == [LONE]).map(|(group, _)| group),
+        )
+    };
+    let [stuck] = receiving(&history.roster)[..] else { panic!("it takes one seat at a time") };
+    let victim = history.roster.members_of(stuck).iter().copied().find(|&id| id != LONE).unwrap();
+    history.roster.apply(Change::Missing(victim));
+    assert_eq!(receiving(&history.roster).len(), 2);
+}
+
+/// Returns a cluster whose hosts have these zones and so many nodes, each with so many shards.
+fn hosts(format: Format, hosts: &[(&str, u64)], shards: usize) -> Roster {
+    let nodes = (0..).zip(hosts).flat_map(|(host, &(zone, nodes)): (u64, _)| {
+        (1..=nodes).map(move |port| {
+            let (address, start) = (format!("host{host}:{port}").into(), Start(host << 32 | port << 16));
+            (Applicant { address, zone: zone.into(), start }, shards)
+        })
+    });
+    Roster::found_in(
+        format,
+        ClusterId(1),
+        Settings::default(),
+        &Applicant::with_shards(&Vec::from_iter(nodes)),
+    )
+}
+
+/// Fails if a zone or a host holds a majority of a whole group, although three of its kind are up.
+fn assert_apart(roster: &Roster, story: &str) {
+    let host = |id: &MachineId| host_of(roster.machines[id].node());
+    let zone =
+        |id: &MachineId| Some(&*roster.machines[id].zone).filter(|zone| !zone.is_empty()).unwrap_or(host(id));
+    for place in [&host as &dyn Fn(&MachineId) -> _, &zone] {
+        for (group, entry) in &roster.groups {
+            let may_hold = |machine: &MachineEntry| {
+                machine.is_usable() && (machine.is_first_shard() || !is_roster_group(*group))
+            };
+            let up = roster.machines.iter().filter(|(_, machine)| may_hold(machine)).map(|(id, _)| place(id));
+            if BTreeSet::from_iter(up).len() < 3 {
+                continue;
+            }
+            let places = Vec::from_iter(entry.members.iter().map(place));
+            let is_apart = places
+                .iter()
+                .all(|one| 2 * places.iter().filter(|&other| other == one).count() < places.len());
+            let is_whole = entry.members.iter().all(|&id| !roster.is_missing(id));
+            assert!(is_apart || !is_whole, "{story}: group {group} is in {places:?}");
         }
+    }
+}
+
+#[test]
+fn no_host_holds_a_majority_whatever_the_zones_and_the_shards() {
+    for seed in 0..300 {
+        let mut rng = Rng::with_seed(seed);
+        let zones =
+            &[&[""][..], &["a"], &["a", "b"], &["a", "b", "c"], &["", "a", "b", "c"]][seed as usize % 5];
+        let layout =
+            Vec::from_iter((0..rng.usize(3..8)).map(|_| (*rng.choice(*zones).unwrap(), rng.u64(1..=4))));
+        let mut history = history_of(hosts(Format::NEWEST, &layout, rng.usize(1..=2)));
+        for step in 0..8 {
+            assert_apart(&history.roster, &format!("seed {seed}, step {step}, hosts {layout:?}"));
+            let machine = history.any_machine();
+            let (host, zone) = {
+                let entry = &history.roster.machines[&machine];
+                (host_of(entry.node()).to_owned(), entry.zone.clone())
+            };
+            let machines = history.roster.machines.iter();
+            let on_host = Vec::from_iter(
+                machines.filter(|(_, entry)| host_of(entry.node()) == host).map(|(&id, _)| id),
+            );
+            let start = Start(rng.u64(..));
+            match rng.u8(..5) {
+                0 => {
+                    _ = history.roster.apply(Change::Join(Applicant {
+                        address: format!("{host}:1{step}").into(),
+                        zone,
+                        start,
+                    }))
+                }
+                1 => _ = history.roster.apply(Change::Drain(machine)),
+                2 => history.lose(&[machine]),
+                3 => history.lose(&on_host),
+                _ => history.roster.apply_all(on_host.iter().map(|&id| Change::Present(id, start))),
+            }
+            history.roster.finish_moves();
+        }
+    }
+}
+
+#[test]
+fn the_groups_that_format_9_left_on_one_host_are_named_and_then_spread_by_the_upgrade() {
+    let mut roster = hosts(Format::V9, &[("", 2); 3], 1);
+    assert_eq!(roster.groups_at_risk().into_values().flatten().count(), 12);
+    roster.apply(Change::Activate(Format::V10));
+    roster.finish_moves();
+    assert_apart(&roster, "after the upgrade");
+    assert!(
+        roster.groups_at_risk().is_empty() && seats_by_machine(&roster).values().all(|&seats| seats == 6)
+    );
+}
+
+/// Two failures stop a range only if they are in one of these.
+#[test]
+fn a_cluster_on_equal_hosts_or_on_one_is_founded_with_few_distinct_triples() {
+    for layout in [&[("", 3); 10][..], &[("a", 3); 10], &[("", 30)]] {
+        let roster = hosts(Format::NEWEST, layout, 1);
+        let triples = roster.tree_groups().map(|(_, entry)| BTreeSet::from_iter(&entry.members));
+        assert_eq!(BTreeSet::from_iter(triples).len(), 10);
     }
 }
 
@@ -434,7 +433,7 @@ fn seats_beyond_the_limit_are_given_one_at_a_time() {
 #[test]
 fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
     for room in [Room::LittleDisk, Room::LittleMemory { percent_used: 95 }] {
-        let mut history = lone_heir();
+        let mut history = lone_survivor(Room::Enough);
         let mut seats_after = |rooms: &[Room]| {
             rooms.iter().for_each(|&room| history.describe(LONE, room));
             history.roster.finish_moves();
@@ -443,7 +442,7 @@ fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
         assert_eq!(seats_after(&[Room::NoSurplus]), 26);
         assert_eq!(seats_after(&[room, Room::NoSurplus]), 25);
         assert_eq!(seats_after(&[room]), 13);
-        assert_eq!(seats_after(&[Room::Enough]), 13);
+        assert_eq!(seats_after(&[Room::Enough]), 26);
     }
 }
 
@@ -451,7 +450,7 @@ fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
 #[test]
 fn seats_beyond_the_limit_are_given_up_while_a_group_has_no_majority() {
     for is_draining in [false, true] {
-        let mut history = lone_heir();
+        let mut history = lone_survivor(Room::Enough);
         let roster = &mut history.roster;
         let mut dead: Vec<_> =
             roster.members_of(FIRST_GROUP).iter().copied().filter(|&id| id != LONE).collect();
@@ -493,7 +492,7 @@ fn moves_end_although_they_change_what_room_the_machines_have() {
                     };
                     history.describe(id, room);
                 }
-                let is_moving = history.end_current_moves();
+                let is_moving = history.end_moves(|_| true);
                 !is_moving && history.roster.machines == before
             });
             assert!(is_at_rest, "seed {seed}, step {step}");
@@ -505,7 +504,7 @@ fn moves_end_although_they_change_what_room_the_machines_have() {
 
 #[test]
 fn a_lone_machine_returns_to_its_share_with_the_lost_zone() {
-    for mut history in [lone_survivor(Room::Enough), lone_heir()] {
+    for mut history in [Room::Enough, Room::NoSurplus].map(lone_survivor) {
         history.roster.apply_all((9..=12).map(|id| Change::Present(MachineId(id), Start(id.into()))));
         history.roster.finish_moves();
         check(&history.roster, "after the return");

@@ -5,13 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use crate::MachineId;
+use rightlink_wire::host_of;
+
 use crate::roster::{GROUPS_LED_BY_EACH, MAX_SHARDS, MachineEntry, REPLICAS, ROSTER_REPLICAS};
+use crate::{Format, MachineId};
 
 /// The members of the roster group, and then of each other group, for a new cluster.
-pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<MachineId>> {
-    let mut groups = vec![roster_members(&interleave_zones(machines, 0), machines)];
-    groups.extend((0..MAX_SHARDS).flat_map(|shard| tree_groups(&interleave_zones(machines, shard))));
+pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>, format: Format) -> Vec<Vec<MachineId>> {
+    let order = |shard| interleave_zones(machines, shard, format);
+    let mut groups = vec![roster_members(&order(0), machines)];
+    groups.extend((0..MAX_SHARDS).flat_map(|shard| tree_groups(&order(shard))));
     groups
 }
 
@@ -52,12 +55,23 @@ fn roster_members(order: &[MachineId], machines: &BTreeMap<MachineId, MachineEnt
     members
 }
 
-/// The shards that have this number in their nodes, dealt out one from each zone in turn.
-fn interleave_zones(machines: &BTreeMap<MachineId, MachineEntry>, shard: usize) -> Vec<MachineId> {
+/// The shards that have this number in their nodes, dealt out one from each zone in turn, and from format 10
+/// on from each of its hosts in turn.
+fn interleave_zones(
+    machines: &BTreeMap<MachineId, MachineEntry>,
+    shard: usize,
+    format: Format,
+) -> Vec<MachineId> {
+    let mut shards = Vec::from_iter(machines.iter().filter(|(_, entry)| entry.shard() == shard));
+    if format >= Format::V10 {
+        let mut seen = BTreeMap::new();
+        shards.sort_by_cached_key(|(_, entry)| {
+            *seen.entry((&entry.zone, host_of(entry.node()))).and_modify(|rank| *rank += 1).or_insert(0)
+        });
+    }
     let mut seen: BTreeMap<&str, usize> = BTreeMap::new();
-    let mut dealt: Vec<_> = machines
-        .iter()
-        .filter(|(_, entry)| entry.shard() == shard)
+    let mut dealt: Vec<_> = shards
+        .into_iter()
         .map(|(&machine, entry)| {
             let rank = seen.entry(&entry.zone).or_default();
             *rank += 1;

@@ -7,7 +7,6 @@ use rightlink_tree::GroupId;
 
 use crate::env::Env;
 use crate::message::load::Load;
-use crate::roster::surplus::risks_taking_every_group;
 
 /// The room that is asked for, in replicas of the largest group: one to take, and the margin that any machine keeps.
 const NEEDED: f32 = 2.5;
@@ -38,7 +37,6 @@ impl Surplus {
         (had_it || is_informed)
             && env.health.headroom_bytes.is_none_or(|headroom| headroom >= disk_needed)
             && metadata.limit_bytes.saturating_sub(metadata.bytes) >= memory_needed
-            && !risks_taking_every_group(&env.roster, env.me)
     }
 }
 
