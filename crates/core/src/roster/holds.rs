@@ -119,3 +119,53 @@ pub(super) fn check_name(name: &str) -> Result<(), String> {
          Nothing was changed."
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::Outcome;
+
+    use super::*;
+    use crate::roster::{Applicant, Change, FIRST_GROUP, Settings};
+    use crate::{ClusterId, Start};
+
+    const DAY: u64 = 24 * 60 * 60 * 1000;
+
+    fn roster() -> Roster {
+        let founder = Applicant { address: "host:1".into(), zone: String::new(), start: Start(1) };
+        Roster::found(ClusterId(1), Settings::default(), &[founder])
+    }
+
+    fn hold(name: &str, unseen: u64, now: u64) -> Change {
+        let place = Place { unseen: Revision(unseen), aim: Revision(unseen) };
+        Change::Hold(name.into(), Hold { place, advanced: Stamp(now) })
+    }
+
+    #[test]
+    fn the_least_hold_counts_until_it_has_stood_still_for_too_long() {
+        let mut roster = roster();
+        roster.apply_all([hold("a", 5, 0), hold("b", 9, DAY), hold("a", 5, 7 * DAY)]);
+        let held = |roster: &Roster| {
+            [7, 8, 9].map(|days| roster.held_from(FIRST_GROUP, Stamp(days * DAY)).map(|it| it.0))
+        };
+        assert_eq!(held(&roster), [Some(5), Some(9), None]);
+        roster.apply(hold("a", 6, 7 * DAY));
+        assert_eq!(held(&roster), [Some(6); 3]);
+    }
+
+    #[test]
+    fn only_lapsed_holds_make_room_for_more() {
+        let mut roster = roster();
+        roster.apply_all((0..MOST_HOLDS).map(|n| hold(&n.to_string(), 5, 0)));
+        assert!(matches!(roster.apply(hold("more", 5, DAY)), Outcome::Failed(_)));
+        roster.apply_all([hold("7", 6, DAY), hold("more", 5, 8 * DAY)]);
+        assert_eq!(Vec::from_iter(roster.holds().map(|(name, _)| name)), ["7", "more"]);
+    }
+
+    #[test]
+    fn a_name_can_be_typed_as_it_is_shown() {
+        assert!(hold("backup-2027-01-01T02:00:00Z-1", 5, 0).validate().is_ok());
+        for name in ["", "--yes", "a b", "a`b", "é", &"a".repeat(65)] {
+            assert!(hold(name, 5, 0).validate().is_err(), "{name}");
+        }
+    }
+}

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_protocol::Format;
 use rightlink_protocol::admin::{AdminRequest, Move, Setting};
 use rightlink_protocol::client::Error;
-use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings, is_roster_group};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::{Mirror, count_all};
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
@@ -34,7 +34,7 @@ struct Stage {
 impl Stage {
     fn new(seed: u64, format: Format) -> Result<Stage> {
         let settings = Settings { leaf_records: 4, ..Settings::default() };
-        let mut world = World::new(Setup { seed, settings, format, ..Setup::default() });
+        let mut world = World::new(Setup { seed, machines: 6, settings, format, ..Setup::default() });
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let (reader, written) = Default::default();
@@ -140,6 +140,7 @@ fn a_reader_with_a_hold_is_exact_through_moves_restarts_and_copies_and_expiry_fo
         println!("seed {seed}");
         let mut stage = Stage::new(seed, [Format::V10, Format::V9][seed as usize % 2])?;
         Finalizer::default().finish(&mut stage.world)?;
+        stage.request(&AdminRequest::Set(Setting::ParcelIndex(seed % 3 == 0)))?;
         for _ in 0..8 {
             stage.place_hold()?;
             assert!(stage.play_round()?);
@@ -196,5 +197,29 @@ fn a_hold_ends_with_its_time_with_a_filling_disk_or_by_an_operators_word() -> Re
         assert_eq!(count_all(&mut stage.world)?, 0);
         assert!(!stage.read()?);
     }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_ends_a_hold_with_its_cursor_and_the_next_reader_is_exact() -> Result {
+    let mut stage = Stage::new(0, Format::V10)?;
+    stage.place_hold()?;
+    stage.write_and_outwait()?;
+    let dead = stage.world.roster().members_of(FIRST_GROUP)[1..].to_vec();
+    dead.iter().try_for_each(|&machine| stage.world.inject(Fault::Crash(machine, Crash::Kill)))?;
+    stage.world.run_for(2 * SECOND)?;
+    let groups = stage.world.roster().groups.iter().filter(|(group, _)| !is_roster_group(**group));
+    let lost = groups.filter(|(_, entry)| dead.iter().all(|machine| entry.members.contains(machine)));
+    let (lost, mut survivors) = (Vec::from_iter(lost.map(|(&group, _)| group)), stage.world.machines());
+    survivors.retain(|machine| !dead.contains(machine));
+    stage.world.accept_loss(&lost, &survivors)?.expect("it recovers");
+    assert_eq!(stage.world.roster().holds().count(), 0);
+
+    // Expiry has stopped, so the next reader still gets what was held.
+    assert!(stage.reader.catch_up(&mut stage.world)?.began_again && stage.read()?);
+    stage.place_hold()?;
+    stage.request(&stage.world.retention(RETENTION, "7-8"))?;
+    stage.write_and_outwait()?;
+    assert!(stage.read()? && stage.written.len() == 2);
     Ok(())
 }

@@ -90,12 +90,14 @@ fn extreme_request(rng: &mut fastrand::Rng) -> AdminRequest {
     let mut number = || rng.choice([0, 1, 2, FIRST_TIME_OF_DAY.0, u64::MAX / 2, u64::MAX]).unwrap();
     let anchor = ClockReading { time_of_day: TimeOfDay(number()), elapsed: Stamp(number()) };
     let (group, level, count) = (GroupId(number() as _), Level(number() as _), number() as u32);
+    let [unseen, aim] = [anchor.time_of_day.0, anchor.elapsed.0].map(rightlink_tree::Revision);
+    let place = crate::roster::Place { unseen, aim };
     let bounds: [&[u8]; 5] = [b"", &[0], b"key", &[0xff; 1025], &[0x7f; 70_000]];
     let [low, high] = [(); 2].map(|()| rng.choice(bounds).unwrap());
     let (keys, key) = (Fences::new(low, rng.bool().then_some(high)), Key::from(low));
     let span = rng.choice(SPANS).unwrap();
     let depots = depots(&[rng.choice([0..=0, 0..=u32::MAX, u32::MAX..=u32::MAX]).unwrap()]);
-    match rng.u8(..16) {
+    match rng.u8(..18) {
         0 => AdminRequest::Set(Setting::Retention(Some(Retention::new(span, depots, anchor)))),
         1 => AdminRequest::Set(Setting::RepairAfter(span)),
         2 => AdminRequest::Set(Setting::Revoke("x".repeat(low.len()))),
@@ -111,6 +113,8 @@ fn extreme_request(rng: &mut fastrand::Rng) -> AdminRequest {
         12 => AdminRequest::RunDigests { level, pages: vec![keys] },
         13 => AdminRequest::Extents { group, from: key },
         14 => AdminRequest::Audit { before: None, most: count },
+        15 => AdminRequest::Set(Setting::MaxHold(span)),
+        16 => AdminRequest::PlaceHold { name: "x".repeat(low.len()), place: rng.bool().then_some(place) },
         _ => AdminRequest::CancelDrain(MachineId(count)),
     }
 }

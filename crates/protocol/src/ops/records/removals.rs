@@ -12,9 +12,6 @@ const SHARE_OF_A_PAGE: usize = 8;
 /// Adds its removals to a page that has just been read, and ends it earlier if they are too many. One that `is_from_tail`
 /// replaces just the keys that were deleted.
 pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, ledger: &GroupMeta) {
-    if ledger.format() < Format::V9 {
-        return;
-    }
     let (notes, whole) =
         (&ledger.ext.removals, page.covered(&Fences::new(&request.scan.from, request.scan.to.as_deref())));
     let mut keys = whole.clone();

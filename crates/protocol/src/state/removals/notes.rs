@@ -1,0 +1,140 @@
+//! The notes of one cause: ranges of keys with a revision each, which can be made to fit into less room.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rightlink_tree::{Fences, High, Key, Revision, first_bytes};
+use serde::{Deserialize, Serialize};
+
+/// The last revision at which one cause may have removed each key.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Notes {
+    /// The ranges do not overlap.
+    pub by_low: BTreeMap<Key, (High, Revision)>,
+    /// The size of the notes when they were last trimmed, and of those that have come since.
+    pub kept_bytes: usize,
+    pub added_bytes: usize,
+    /// Where notes have changed since the last checkpoint, and whether that has a row there.
+    #[serde(skip)]
+    pub unsaved: BTreeMap<Key, bool>,
+}
+
+impl Notes {
+    pub fn overlapping<'a>(
+        &'a self,
+        keys: &'a Fences,
+    ) -> impl Iterator<Item = (&'a Key, &'a (High, Revision))> {
+        let first = self.by_low.range::<Key, _>(..=&keys.low).next_back();
+        let later = self.by_low.range::<Key, _>((Bound::Excluded(&keys.low), Bound::Unbounded));
+        let all = first.filter(|(_, (high, _))| high.is_above(&keys.low)).into_iter().chain(later);
+        all.take_while(|(low, _)| keys.high.is_above(low))
+    }
+
+    pub fn since<'a>(
+        &'a self,
+        keys: &'a Fences,
+        least: Revision,
+    ) -> impl Iterator<Item = (Fences, Revision)> {
+        let recent = self.overlapping(keys).filter(move |(_, (_, revision))| *revision >= least);
+        recent.map(owned).filter_map(|(range, revision)| Some((range.intersect(keys)?, revision)))
+    }
+
+    /// Gives this revision to those of `keys` that have no greater one.
+    pub fn raise(&mut self, keys: &Fences, revision: Revision) {
+        let mut rest = Some(keys.clone());
+        for (old, was) in self.overlapping(keys).map(owned).collect::<Vec<_>>() {
+            if was < revision {
+                self.remove(&old.low);
+                old.without(keys).for_each(|part| self.insert(part, was));
+                continue;
+            }
+            for part in rest.take().iter().flat_map(|rest| rest.without(&old)) {
+                if part.low < old.low { self.insert(part, revision) } else { rest = Some(part) }
+            }
+        }
+        rest.into_iter().for_each(|rest| self.insert(rest, revision));
+    }
+
+    fn insert(&mut self, keys: Fences, revision: Revision) {
+        self.added_bytes += bytes_of(&keys.low, &keys.high);
+        self.unsaved.entry(keys.low.clone()).or_insert(false);
+        self.by_low.insert(keys.low, (keys.high, revision));
+    }
+
+    fn remove(&mut self, low: &Key) -> (High, Revision) {
+        let has_row = *self.unsaved.entry(low.clone()).or_insert(true);
+        if !has_row {
+            self.unsaved.remove(low);
+        }
+        self.by_low.remove(low).expect("a note begins there")
+    }
+
+    pub fn clear(&mut self, keys: &Fences) {
+        for (old, was) in Vec::from_iter(self.overlapping(keys).map(owned)) {
+            self.remove(&old.low);
+            old.without(keys).for_each(|part| self.insert(part, was));
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.by_low.iter().map(|(low, (high, _))| bytes_of(low, high)).sum()
+    }
+
+    /// Joins neighbours until the notes fit into `room`, the oldest first. It covers a depot that had no note only as a last resort.
+    pub fn join_nearest(&mut self, room: usize) {
+        let Some(mut excess) = self.bytes().checked_sub(room) else { return };
+        let depot = |key: &Key| u32::from_be_bytes(first_bytes(key));
+        let pairs = self.by_low.values().zip(self.by_low.iter().skip(1));
+        let mut gaps = Vec::from_iter(pairs.filter_map(|((end, left), (low, (_, right)))| {
+            Some((depot(low) - depot(end.key()?), *left.max(right), low.clone()))
+        }));
+        gaps.sort_unstable();
+        for (.., low) in gaps {
+            if excess == 0 {
+                break;
+            }
+            let first =
+                self.by_low.range::<Key, _>(..&low).next_back().expect("a note precedes a gap").0.clone();
+            let [(end, left), (high, right)] = [&first, &low].map(|low| self.remove(low));
+            self.insert(Fences { low: first, high }, left.max(right));
+            excess = excess.saturating_sub(bytes_of(&low, &end));
+        }
+    }
+
+    /// Drops the oldest notes until the rest fit, and returns them. Those that `is_lost` picks have a room of their own, so that
+    /// deletes of live records displace none.
+    pub fn drop_oldest(
+        &mut self,
+        room: impl Fn(usize) -> usize,
+        is_lost: impl Fn(&Fences) -> bool,
+    ) -> Vec<(Fences, Revision)> {
+        let mut dropped = Vec::new();
+        if self.bytes() <= room(self.bytes()) {
+            return dropped;
+        }
+        let size = |(keys, _): &(Fences, Revision)| bytes_of(&keys.low, &keys.high);
+        let (lost, live): (Vec<_>, Vec<_>) =
+            self.by_low.iter().map(owned).partition(|(keys, _)| is_lost(keys));
+        for mut notes in [lost, live] {
+            notes.sort_by_key(|&(_, revision)| revision);
+            let mut left: usize = notes.iter().map(size).sum();
+            let room = room(left);
+            dropped.extend(notes.into_iter().take_while(|note| {
+                let is_over = left > room;
+                left -= size(note);
+                is_over
+            }));
+        }
+        dropped.iter().for_each(|(keys, _)| _ = self.remove(&keys.low));
+        dropped
+    }
+}
+
+pub fn owned((low, (high, revision)): (&Key, &(High, Revision))) -> (Fences, Revision) {
+    (Fences { low: low.clone(), high: high.clone() }, *revision)
+}
+
+/// Returns about the encoded size of a note.
+fn bytes_of(low: &Key, high: &High) -> usize {
+    low.len() + high.key().map_or(0, |high| high.len()) + 12
+}
