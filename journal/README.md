@@ -16,6 +16,7 @@ that the work began from.
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [a-partial-answer-taken-for-a-wrong-one](a-partial-answer-taken-for-a-wrong-one.md) | Why a lookup of 375 pages failed a check once |
+| [declared-operations](declared-operations.md) | Each operation declares itself once, and failures have typed reasons |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 

@@ -1,7 +1,7 @@
 //! The operations and their outcomes.
 //!
 //! Each operation has a module, with its own types and its [`Declaration`]. This file lists them all, in matches with no
-//! wildcard. `docs/design/operations.md` says how to add one.
+//! wildcard. `docs/design/adding-an-operation.md` says how to add one.
 
 mod admin;
 mod changes;
