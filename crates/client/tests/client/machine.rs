@@ -107,10 +107,10 @@ impl State {
             Op::Locate { .. } => Outcome::Located { path: Vec::new() },
             Op::Ping => Outcome::Pong,
             Op::Summary(_) => Outcome::Summary(Box::default()),
-            Op::Changes(_) | Op::Where(_) => unreachable!("no test sends one"),
             Op::Admin(_) => Outcome::Admin(codec::encode(&AdminReply::Done).into()),
             Op::Scan(scan) => Outcome::Page(self.page(&scan)),
             Op::Write { id, write } => self.write(id.expect("the client gives every write an id"), write),
+            _ => unreachable!("no test sends one"),
         }
     }
 

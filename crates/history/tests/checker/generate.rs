@@ -80,17 +80,7 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
             map.retain(|key, _| !within(key, from, &cursor.clone().or(to.clone())));
             Outcome::Cleared { cursor }
         }
-        Op::Write { write: Write::PutIfAbsent { .. }, .. }
-        | Op::Locate { .. }
-        | Op::Write { write: Write::Reserve { .. } | Write::Conditional(_) | Write::Fill(_), .. }
-        | Op::Lookup { .. }
-        | Op::Admin(_)
-        | Op::Ping
-        | Op::Changes(_)
-        | Op::Summary(_)
-        | Op::Where(_) => {
-            unreachable!("never drawn")
-        }
+        _ => unreachable!("never drawn"),
     }
 }
 
