@@ -95,7 +95,9 @@ impl Error {
             (_, None) => (cause.to_string().into(), None),
         };
         match error {
-            routing::Error::Invalid(reason) => Error::Invalid { reason },
+            routing::Error::Invalid(reason) => {
+                Error::Invalid { reason: reason.reworded(|text| without_ending(&text).into()) }
+            }
             routing::Error::Unknown(cause) => Error::Unknown {
                 reason: explain(cause)
                     .0
@@ -121,8 +123,7 @@ impl Error {
 
 /// Machines take keys for plain bytes, so it falls to the client to show the range as a person writes it.
 fn describe(failure: &Failure) -> Explanation {
-    // A machine speaks of one attempt. Whether anything was changed by any of them is for the client to say.
-    let message = failure.message.trim_end_matches(" Nothing was changed.").trim_end_matches('.');
+    let message = without_ending(&failure.message);
     let may_be_cut_off = failure.kind == FailureKind::Unavailable && failure.may_be_cut_off;
     let caveat = if may_be_cut_off { ", says a machine that may be cut off itself" } else { "" };
     let text = match &failure.range {
@@ -130,4 +131,9 @@ fn describe(failure: &Failure) -> Explanation {
         None => format!("{message}{caveat}"),
     };
     Explanation { text, reason: failure.reason, may_be_cut_off }
+}
+
+/// A machine speaks of one attempt. Whether anything was changed by any of them is for the client to say.
+fn without_ending(message: &str) -> &str {
+    message.trim_end_matches(" Nothing was changed.").trim_end_matches('.')
 }
