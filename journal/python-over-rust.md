@@ -55,7 +55,9 @@ it open until its attempt was answered or overdue. The binding now has it give u
 operation under way, so other users of the Rust client do not get it unasked.
 
 **The resolver's cache** was one for the process, and a child could have inherited a lookup that no thread would finish. Each process now has its
-own. We found that by reading, and no test shows it.
+own. We found that by reading, and took it for the whole fault. Then one child in 150, forked beside threads that made new clients, could reach
+no machine by its name. Its lookups all waited for one lock inside the C library, which the parent's first lookup had held. A fork now waits for
+lookups, for up to a second. Of 120 programs that fork during their first lookup, 5 had failed, and none does now. A fork by a C library runs no hook of Python's, and does not wait.
 
 ## What we got wrong
 

@@ -100,3 +100,26 @@ def test_an_async_client_serves_its_parent_across_a_fork_and_refuses_the_child(s
             assert await lookups == [None] * 100
 
     asyncio.run(main())
+
+
+def test_a_child_looks_up_a_name_although_its_parent_was_making_its_first_lookup(shared: Cluster) -> None:
+    """That is when the C library holds its locks longest. If forks did not wait for lookups, one run in about 25 would fail."""
+    named = ",".join(shared.addresses).replace("127.0.0.1", "localhost")
+    program = f"""
+import asyncio, os, sys, time
+from rightlink import AsyncClient, Client
+def work():
+    try:
+        Client({named!r}, timeout={PATIENCE_S}).get(b"key")
+        os._exit(0)
+    finally:
+        os._exit(1)
+async def main():
+    (call := AsyncClient({named!r}).get(b"key")).send(None)
+    time.sleep(float(sys.argv[1]))
+    children = [os.fork() or work() for _ in range(3)]
+    os._exit(any([os.waitpid(child, 0)[1] for child in children]))
+asyncio.run(main())
+"""
+    for run in range(100):
+        subprocess.run([sys.executable, "-W", "ignore", "-c", program, str(run % 20 * 50e-6)], check=True)

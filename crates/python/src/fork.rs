@@ -9,9 +9,20 @@ use crate::convert::raise;
 
 static FORKS: AtomicU64 = AtomicU64::new(0);
 
-/// The package calls this in each child.
+/// The package gives these three to `os.register_at_fork`.
 #[pyfunction]
-pub fn count_fork() {
+pub fn before_fork() {
+    rightlink_resolver::fork::before_fork();
+}
+
+#[pyfunction]
+pub fn after_fork_in_parent() {
+    rightlink_resolver::fork::after_fork_in_parent();
+}
+
+#[pyfunction]
+pub fn after_fork_in_child() {
+    rightlink_resolver::fork::after_fork_in_child();
     FORKS.fetch_add(1, Ordering::Relaxed);
 }
 

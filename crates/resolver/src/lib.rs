@@ -8,6 +8,7 @@
 //!   checks the cluster's id and the certificate.
 
 mod cache;
+pub mod fork;
 mod race;
 #[cfg(test)]
 mod tests;
@@ -64,7 +65,8 @@ pub fn last_known(address: &str) -> Option<SocketAddr> {
 ///
 /// Those of IPv4 come first, since a machine listens on IPv4 if its name has both kinds.
 pub fn sample(address: &str) -> io::Result<Vec<SocketAddr>> {
-    let (mut sockets, random) = (Vec::from_iter(address.to_socket_addrs()?), RandomState::new());
+    let (mut sockets, random) =
+        (Vec::from_iter(fork::between_forks(|| address.to_socket_addrs())?), RandomState::new());
     sockets.sort_by_key(|socket| random.hash_one(socket));
     sockets.dedup();
     sockets.truncate(MAX_ADDRESSES);

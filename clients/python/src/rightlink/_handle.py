@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
 
-from ._native import Call, Core, count_fork
+from ._native import Call, Core, after_fork_in_child, after_fork_in_parent, before_fork
 
 T = TypeVar("T")
 
-os.register_at_fork(after_in_child=count_fork)
+os.register_at_fork(before=before_fork, after_in_parent=after_fork_in_parent, after_in_child=after_fork_in_child)
 
 
 class Handle:
