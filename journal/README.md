@@ -85,6 +85,7 @@ that the work began from.
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
 | [late-commands](late-commands.md) | Deadlines on the cluster's clock and tickets, so that no command takes effect after a later one |
+| [deadlines-of-any-machine](deadlines-of-any-machine.md) | A run names its machine, which is asked for the time, and a suspension voids the runs before it |
 | [expired-puts](expired-puts.md) | Refusing a put that retention would remove at once |
 | [audit-trail](audit-trail.md) | A record of who did what, which every machine keeps and which needs no group |
 | [right-to-erase](right-to-erase.md) | Range deletes as a right that the caller and its proxy must both have |
@@ -560,4 +561,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [569](bug-569-shards-keep-uneven-seats.md) | After a repair, one shard kept a seat too many and another one too few | fixed in format 9 |
 | [570](bug-570-increment-stops-among-dead-ranges.md) | `backup --incremental` never got past a long run of ranges that were down | fixed |
 | [571](bug-571-increment-outlasts-a-flapping-machine.md) | `backup --incremental` did not end while a machine came and went | fixed |
-| [568](bug-568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | partly fixed |
+| [568](bug-568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | fixed |

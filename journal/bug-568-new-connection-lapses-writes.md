@@ -1,6 +1,6 @@
 # Bug 568: A busy Python client's writes failed when it opened another connection
 
-Status: partly fixed
+Status: fixed, since [any machine can check a deadline](deadlines-of-any-machine.md). The rest of this entry is from before that.
 
 An independent test of the core found it in a healthy cluster of 12 nodes with two shards each. One client had 190 or 300 threads, a round trip of 0.4 s and a timeout of 3 s. In every round, 7 to 44 of its 1,520 or 2,400 puts were refused or unknown. With `ddb46317`, whose Python writes name no deadline, none was.
 

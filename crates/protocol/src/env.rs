@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Address, FailureKind, Outcome, Reading, Response, Route, Run, Stamp};
+use rightlink_wire::{Address, FailureKind, Outcome, Response, Route, Run, Stamp};
 
 use crate::admin::{Chore, Counters};
-use crate::base::clock::{Clock, ROUNDING_MS, time_until};
+use crate::base::clock::Clock;
 use crate::base::dated::TimeOfDay;
 use crate::base::overload::throttle::Throttle;
 use crate::base::overload::value_budget::HeldBytes;
+use crate::base::run::Issuer;
 use crate::cluster::audit::AuditTrail;
 use crate::cluster::health::Health;
 use crate::cluster::identity::alarms::Alarms;
@@ -246,7 +247,7 @@ impl Env {
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response {
             stamp,
-            run: stamp.map_or(Run::UNNAMED, |_| self.clock.run(self.start)),
+            run: stamp.map_or(Run::UNNAMED, |_| self.run()),
             offload_percent: self.load.offload.percent(),
             on_probation: self.health.probation(self.now).is_some(),
             ..Response::plain(id, outcome)
@@ -267,17 +268,15 @@ impl Env {
         self.format() >= Format::V8
     }
 
-    /// Puts a client's deadline into the terms of this machine's clock. Returns `None` unless it is sure to lie ahead.
     #[inline]
-    pub fn restate(&self, deadline: Reading) -> Option<Stamp> {
-        if deadline.run == self.clock.run(self.start) || deadline.run == Run::UNNAMED {
-            return Some(deadline.stamp);
-        }
-        let now = self.clock.latest_time(self.now);
-        let left =
-            time_until(deadline, self.start, now).or_else(|| self.peer_clocks.time_until(deadline, now))?;
-        let millis = (left.as_millis() as u64).saturating_sub(ROUNDING_MS);
-        Some(deadline.stamp.min(Stamp(self.clock.read(now).0.saturating_add(millis))))
+    pub fn issuer(&self) -> Issuer {
+        Issuer { machine: self.me, start: self.start, gaps: self.clock.gaps() }
+    }
+
+    /// Returns the run of the stamps that this machine gives until its clock next jumps.
+    #[inline]
+    pub fn run(&self) -> Run {
+        self.issuer().run(self.clock.offset(), self.format())
     }
 
     /// Returns a reading that the clock of `machine` has reached, if it has been heard.

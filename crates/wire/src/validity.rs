@@ -3,7 +3,7 @@
 use crate::{Attribution, Author, Failure, FailureKind, Reason, Stamp, words};
 
 /// Names the process whose copy of the cluster's clock gave a stamp, and how far that copy had jumped. Copies lag one another
-/// and a restart sets one back, so a deadline means something only to the machines that are in touch with that process.
+/// and a restart sets one back, so a deadline means something only to a machine that has compared its clock with that process's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Run(pub u64);
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{Reading, Run, Stamp};
+use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
-use crate::{Start, Time};
+use super::run::Gaps;
+use crate::Time;
 
 /// A restart makes up for no more than this. The others' clock may have stood still during a longer absence.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(60);
@@ -16,13 +17,6 @@ pub const ROUNDING_MS: u64 = 2;
 /// Returns the most by which two monotonic clocks drift apart in `span`. NTP may speed one up and slow the other down by 500 ppm.
 pub fn greatest_drift(span: Duration) -> Duration {
     span / 1000
-}
-
-/// Returns the time until `deadline` when the monotonic clock of the process `start` shows `now`. There is none if the
-/// deadline has passed, or if its [run](Clock::run) is another process's, which yields an offset beyond any stamp.
-pub fn time_until(deadline: Reading, start: Start, now: Time) -> Option<Duration> {
-    let offset = (deadline.run.0 ^ start.0).reverse_bits();
-    deadline.stamp.0.checked_sub(offset.wrapping_add(now.as_micros() / 1000)).map(Duration::from_millis)
 }
 
 /// A reading of the computer's monotonic clock, which all its processes share until it reboots.
@@ -46,11 +40,23 @@ pub struct Clock {
     saved_at: Option<Uptime>,
     /// The uptime at [`Time::ZERO`].
     origin: Option<Uptime>,
+    gaps: Gaps,
+    /// The length of all those.
+    gaps_ms: u64,
 }
 
 impl Clock {
     pub fn new(now: Time, reading: Stamp, saved_at: Option<Uptime>) -> Clock {
-        Clock { reading, read_at: now, arrived_at: now, is_set: false, saved_at, origin: None }
+        Clock {
+            reading,
+            read_at: now,
+            arrived_at: now,
+            is_set: false,
+            saved_at,
+            origin: None,
+            gaps: 0,
+            gaps_ms: 0,
+        }
     }
 
     /// Takes the uptime at [`Time::ZERO`], and makes up for the time since the first reading was saved, unless the computer
@@ -71,7 +77,7 @@ impl Clock {
         Stamp(self.reading.0.saturating_add((now - self.read_at).as_millis() as u64))
     }
 
-    /// Returns a reading from after everything that the machine has read. Deadlines are judged by this.
+    /// Returns a reading from after everything that the machine has read.
     pub fn read_latest(&self, now: Time) -> Stamp {
         self.read(self.latest_time(now))
     }
@@ -81,13 +87,27 @@ impl Clock {
         now.max(self.arrived_at)
     }
 
-    /// Returns the run of the stamps that the process `start` gives until this clock next jumps. It holds their offset from
-    /// the monotonic clock, so a deadline names one moment of that process, whatever jumps come before or after.
+    /// Returns how far the clock is ahead of the monotonic one until it next jumps, for its [run](super::run).
     #[inline]
-    pub fn run(&self, start: Start) -> Run {
-        let offset = self.reading.0.wrapping_sub(self.read_at.as_micros() / 1000);
-        // Reversed, the offset keeps apart even the runs of starts that differ only in their lowest bits.
-        Run(start.0 ^ offset.reverse_bits())
+    pub fn offset(&self) -> u64 {
+        self.reading.0.wrapping_sub(self.read_at.as_micros() / 1000)
+    }
+
+    /// Notes a [gap](super::gaps), which shortens the deadlines that the machine has taken, and voids the stamps that it has given.
+    pub fn handle_gap(&mut self, length: Duration) {
+        self.gaps = self.gaps.wrapping_add(1);
+        self.gaps_ms = self.gaps_ms.saturating_add(length.as_millis() as u64);
+    }
+
+    #[inline]
+    pub fn gaps(&self) -> Gaps {
+        self.gaps
+    }
+
+    /// Adds all gaps so far to a reading. A machine keeps deadlines in these terms, so that later gaps count against them.
+    #[inline]
+    pub fn after_gaps(&self, reading: Stamp) -> Stamp {
+        Stamp(reading.0.saturating_add(self.gaps_ms))
     }
 
     /// The stamp to give a client.

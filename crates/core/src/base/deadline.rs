@@ -11,7 +11,8 @@ use crate::Time;
 pub struct Deadline {
     /// By this machine's own time, if the request took no time to get here. It may be [`Time::NEVER`].
     pub at: Time,
-    /// By this machine's copy of the cluster's clock, which also counts the time on the way. No change is begun once it shows this.
+    /// By this machine's copy of the cluster's clock, [with its gaps](Clock::after_gaps), which also counts the time on the way.
+    /// No change is begun once it shows this.
     pub not_after: Option<Stamp>,
 }
 
@@ -20,13 +21,14 @@ impl Deadline {
 
     #[inline]
     pub fn has_lapsed(self, now: Time, clock: &Clock) -> bool {
-        self.not_after.is_some_and(|last| last <= clock.read_latest(now))
+        self.not_after.is_some_and(|last| last <= clock.after_gaps(clock.read_latest(now)))
     }
 
     /// Returns the time that is left by the earlier of the two limits, if there is any limit.
     pub fn time_left(self, now: Time, clock: &Clock) -> Option<Duration> {
-        let by_clock =
-            self.not_after.map(|last| Duration::from_millis(last.0.saturating_sub(clock.read(now).0)));
+        let by_clock = self
+            .not_after
+            .map(|last| Duration::from_millis(last.0.saturating_sub(clock.after_gaps(clock.read(now)).0)));
         self.at.time_left(now).into_iter().chain(by_clock).min()
     }
 

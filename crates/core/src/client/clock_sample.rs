@@ -66,6 +66,8 @@ pub struct ClockSamples {
     latest: Option<Sample>,
     asked_at: Time,
     pruned_at: Time,
+    /// Answers to requests from before this say nothing of the present. See [`ClockSamples::handle_gap`].
+    gap_at: Option<Time>,
     by_run: BTreeMap<u64, Known>,
     /// The run that last answered there. Each shard of a node has its own, and the group that a request names picks the shard.
     runs: BTreeMap<Destination, Run>,
@@ -75,6 +77,7 @@ impl ClockSamples {
     /// Takes a stamp. If its `request` is still awaited, that says where and when it was sent.
     pub fn hear(&mut self, now: Time, reading: Reading, request: Option<(Destination, Time)>) {
         let latest = Sample { reading, came: now };
+        let request = request.filter(|&(_, sent)| self.gap_at < Some(sent));
         let Some((destination @ (told_by, _), sent)) = request else {
             self.latest = self.latest.filter(|known| now - known.came < SAMPLE_LIFE).or(Some(latest));
             return;
@@ -91,6 +94,11 @@ impl ClockSamples {
         let ceiling = known.filter(|known| known.at_most(now) < new.at_most(now)).unwrap_or(new);
         self.by_run.insert(reading.run.0, Known { latest, ceiling, told_by });
         self.runs.insert(destination, reading.run);
+    }
+
+    /// Forgets everything, since the router cannot tell how old a sample from before a [gap](crate::base::gaps) is.
+    pub fn handle_gap(&mut self, began: Time) {
+        *self = ClockSamples { gap_at: Some(began), ..ClockSamples::default() };
     }
 
     pub fn forget(&mut self, peer: Peer) {

@@ -8,17 +8,20 @@ use std::time::Duration;
 
 use rightlink_wire::{Reading, Stamp};
 
-use crate::base::clock::{greatest_drift, time_until};
+use crate::base::clock::greatest_drift;
+use crate::base::run::Issuer;
 use crate::message::heartbeat::MachineHeartbeat;
-use crate::{MachineId, Start, Time};
+use crate::{Format, MachineId, Time};
 
 #[derive(Default)]
 pub struct PeerClocks {
     by_id: BTreeMap<MachineId, PeerClock>,
+    /// When this process last noticed a gap. It cannot tell how long ago anything before that was.
+    gap_at: Option<Time>,
 }
 
 struct PeerClock {
-    start: Start,
+    issuer: Issuer,
     /// Its copy of the cluster's clock showed at least this at that time.
     floor: (Stamp, Time),
     /// Its monotonic clock showed at most the first time at the second.
@@ -27,25 +30,47 @@ struct PeerClock {
 
 impl PeerClocks {
     /// Takes the stamp of an envelope that had been read by the time `arrived`.
-    pub fn hear(&mut self, from: MachineId, start: Start, stamp: Stamp, arrived: Time) {
-        match self.by_id.get_mut(&from).filter(|known| known.start == start) {
+    pub fn hear(&mut self, issuer: Issuer, stamp: Stamp, arrived: Time) {
+        match self.by_id.get_mut(&issuer.machine).filter(|known| known.issuer == issuer) {
             Some(known) if stamp > known.floor.0 => known.floor = (stamp, arrived),
             Some(_) => {}
-            None => _ = self.by_id.insert(from, PeerClock { start, floor: (stamp, arrived), ceiling: None }),
+            None => {
+                _ = self
+                    .by_id
+                    .insert(issuer.machine, PeerClock { issuer, floor: (stamp, arrived), ceiling: None })
+            }
         }
     }
 
     /// Takes a heartbeat. The one that it echoes left this machine before it reached the peer.
     pub fn handle_heartbeat(&mut self, from: MachineId, heartbeat: &MachineHeartbeat) {
-        if let Some(((echoed, held), known)) = heartbeat.echo.zip(self.by_id.get_mut(&from)) {
+        if let Some((echoed, held)) = heartbeat.echo {
             let reached_it = heartbeat.sent_at.saturating_sub(held);
-            known.ceiling = Some((Time::from_micros(reached_it), Time::from_micros(echoed)));
+            self.set_ceiling(from, Time::from_micros(reached_it), Time::from_micros(echoed));
         }
     }
 
-    /// Returns the process of `machine` whose clock is known.
-    pub fn start_of(&self, machine: MachineId) -> Option<Start> {
-        Some(self.by_id.get(&machine)?.start)
+    /// Notes that the peer's monotonic clock showed at most `theirs` when this machine's showed `ours`.
+    pub fn set_ceiling(&mut self, machine: MachineId, theirs: Time, ours: Time) {
+        if let Some(known) = self.by_id.get_mut(&machine).filter(|_| self.gap_at < Some(ours)) {
+            known.ceiling = Some((theirs, ours));
+        }
+    }
+
+    /// Drops the bounds that rest on this process having counted all time.
+    pub fn handle_gap(&mut self, now: Time) {
+        self.gap_at = Some(now);
+        self.by_id.values_mut().for_each(|known| known.ceiling = None);
+    }
+
+    /// Returns the clock of `machine` that is known.
+    pub fn issuer_of(&self, machine: MachineId) -> Option<Issuer> {
+        Some(self.by_id.get(&machine)?.issuer)
+    }
+
+    /// Returns when the upper bound on that clock was taken, if there is one.
+    pub fn ceiling_taken_at(&self, machine: MachineId) -> Option<Time> {
+        Some(self.by_id.get(&machine)?.ceiling?.1)
     }
 
     /// Returns a reading that the clock of that process has reached.
@@ -55,12 +80,21 @@ impl PeerClocks {
         Some(Stamp(stamp.0.saturating_add((age - greatest_drift(age)).as_millis() as u64)))
     }
 
-    /// Returns the time that is sure to be left until a deadline of some peer's run, if any is.
-    pub fn time_until(&self, deadline: Reading, now: Time) -> Option<Duration> {
-        self.by_id.values().find_map(|peer| {
+    /// Returns the peer that a deadline was reckoned from, and the time that is sure to be left, if any is. This machine's own
+    /// clock shows `own`.
+    pub fn time_until(
+        &self,
+        deadline: Reading,
+        now: Time,
+        own: Stamp,
+        format: Format,
+    ) -> Option<(MachineId, Duration)> {
+        let mut peers =
+            self.by_id.iter().filter(|&(&id, _)| format < Format::V10 || Issuer::may_be(id, deadline.run));
+        peers.find_map(|(&id, peer)| {
             let (theirs, ours) = peer.ceiling?;
             let age = now - ours;
-            time_until(deadline, peer.start, theirs + age + greatest_drift(age))
+            Some((id, peer.issuer.time_until(deadline, theirs + age + greatest_drift(age), own, format)?))
         })
     }
 }

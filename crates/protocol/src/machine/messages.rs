@@ -10,6 +10,7 @@ use super::{Effect, Machine};
 use crate::admin::Chore;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
+use crate::base::run::Issuer;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
@@ -17,10 +18,10 @@ use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
-use crate::message::{Envelope, Message};
+use crate::message::{Envelope, EnvelopeExt, Message};
 use crate::roster::Change;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment, Start, Time};
+use crate::{Format, MachineId, Moment, Start, Time};
 
 /// A ping usually comes with a query, so its answer can wait this long to share an envelope with that one's.
 const PONG_DEFERRAL: Duration = Duration::from_millis(10);
@@ -42,11 +43,14 @@ impl Machine {
         if self.screens_out(envelope.from) {
             return;
         }
-        let Envelope { from, from_start, to_start, clock, slack_ms, messages, .. } = envelope;
+        let Envelope { from, from_start, to_start, clock, slack_ms, messages, ext, .. } = envelope;
+        let issuer = Issuer { machine: from, start: from_start, gaps: ext.gaps };
+        let is_for_other_clock = to_start.is_some_and(|start| start != self.env.start)
+            || (self.env.format() >= Format::V10 && ext.to_gaps != self.env.clock.gaps());
         self.env.clock.hear(now, clock);
         self.env.peers.hear(now, from, from_start, Duration::from_millis(slack_ms.into()));
         if self.env.peers.start_of(from).is_none_or(|present| present == from_start) {
-            self.env.peer_clocks.hear(from, from_start, clock, self.env.clock.latest_time(now));
+            self.env.peer_clocks.hear(issuer, clock, self.env.clock.latest_time(now));
         }
         // Replies are addressed to the present start, so one that is out of date matters even if no group is shared.
         let is_handshake = matches!(messages[..], [.., Message::Challenge(_) | Message::Echo(..)]);
@@ -86,12 +90,18 @@ impl Machine {
                         self.env.send(from, Message::Heartbeat(Vec::new()));
                     }
                 }
-                // It left before this process began, whose clock may have gone back to before its deadline.
+                // It left before this process began or woke, whose clock may still be short of a deadline that has passed.
                 Message::Query { ticket, ask, time_left: Some(_), .. }
-                    if to_start.is_some_and(|start| start != self.env.start) && ask.is_change() =>
+                    if is_for_other_clock && ask.is_change() =>
                 {
                     self.env.answer_search(from, ticket, Answer::lapsed())
                 }
+                Message::TimeIs { asker, asked_at, answered_at } => self.handle_time(
+                    issuer,
+                    asker,
+                    Time::from_micros(asked_at),
+                    Time::from_micros(answered_at),
+                ),
                 message => self.handle_message(from, clock, message),
             }
         }
@@ -128,7 +138,11 @@ impl Machine {
         }
         match message {
             Message::Challenge(_) | Message::Echo(..) | Message::Refused => {}
-            Message::Descent(_) | Message::StandAside => {}
+            Message::Descent(_) | Message::StandAside | Message::TimeIs { .. } => {}
+            Message::WhatTime { asker, asked_at } => {
+                let answered_at = env.clock.latest_time(env.now).as_micros();
+                env.send(from, Message::TimeIs { asker, asked_at, answered_at })
+            }
             Message::Evicted => env.identity.twins.note(from, env.now),
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
             Message::MachineHeartbeat(vitals) => {
@@ -136,7 +150,7 @@ impl Machine {
                 // Waking costs most with cold caches, so crowded mates fall into step, and hear each other just after their ticks.
                 env.wants_tick |=
                     !vitals.ext.is_quiescent || (env.is_crowded && self.beat.is_half_due(env.now));
-                if env.peer_clocks.start_of(from) == env.peers.start_of(from) {
+                if env.peer_clocks.issuer_of(from).map(|issuer| issuer.start) == env.peers.start_of(from) {
                     env.peer_clocks.handle_heartbeat(from, &vitals);
                 }
                 env.health.handle_vitals(from, vitals, env.clock.latest_time(env.now))
@@ -156,7 +170,8 @@ impl Machine {
                     // This machine's own searches were admitted as they began, and upkeep must not be starved.
                     _ => Ok(Time::NEVER),
                 };
-                let not_after = time_left.map(|left| Stamp(sent.0.saturating_add(left.as_millis() as u64)));
+                let not_after = time_left
+                    .map(|left| env.clock.after_gaps(Stamp(sent.0.saturating_add(left.as_millis() as u64))));
                 let deadline = match admitted {
                     Ok(at) => Deadline { at, not_after },
                     Err(outcome) => {
@@ -269,6 +284,7 @@ impl Machine {
         self.env.peers.close(peer);
         self.replicas.handle_link_closed(peer, &mut self.env);
         self.searches.handle_link_closed(peer);
+        self.clock_inquiries.handle_link_closed(peer, now);
         self.link_closed = true;
     }
 
@@ -293,7 +309,12 @@ impl Machine {
             let theirs = peer_clocks.floor_of(to, clock.latest_time(*now));
             messages.retain_mut(|message| self.searches.redate(message, theirs, *now, clock));
             // A deadline is for the one process by whose clock it was reckoned, even if the two have had no handshake.
-            let judge = peer_clocks.start_of(to);
+            let (judge, to_gaps) =
+                peer_clocks.issuer_of(to).map(|issuer| (issuer.start, issuer.gaps)).unzip();
+            let ext = match roster.format() >= Format::V10 {
+                true => EnvelopeExt { gaps: clock.gaps(), to_gaps: to_gaps.unwrap_or(0) },
+                false => EnvelopeExt::default(),
+            };
             let dated: Vec<_> =
                 messages.extract_if(.., |message| judge != to_start && message.is_dated_change()).collect();
             for (to_start, messages) in [(to_start, messages), (judge, dated)] {
@@ -308,6 +329,7 @@ impl Machine {
                     slack_ms,
                     lineage_head: roster.lineage().head(),
                     messages,
+                    ext,
                 };
                 if fit == Fit::TooLarge {
                     too_large.push((to, envelope));

@@ -6,6 +6,7 @@
 
 mod acts;
 pub(crate) mod beat;
+mod deadlines;
 mod identity;
 mod inspection;
 mod messages;
@@ -31,6 +32,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Address, Response, Seen};
 
 use self::beat::Ticker;
+use self::deadlines::ClockInquiries;
 use self::identity::leaving::Leaving;
 pub use self::identity::rivals::RIVAL_HISTORIES;
 use self::identity::rivals::Rivals;
@@ -115,6 +117,7 @@ pub struct Machine {
     summaries: Summaries,
     inquirers: Inquirers,
     parcels: ParcelLookups,
+    clock_inquiries: ClockInquiries,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
     tickets: Tickets,
@@ -218,6 +221,7 @@ impl Machine {
             inspections: Inspections::default(),
             summaries: Summaries::default(),
             parcels: ParcelLookups::default(),
+            clock_inquiries: ClockInquiries::default(),
             inquirers: Inquirers::default(),
             reported_bytes: BTreeMap::new(),
             tickets: Tickets::new(start),
@@ -524,6 +528,7 @@ impl Machine {
         let news = self.env.leader_cache.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
+        self.clock_inquiries.poll(&mut self.env);
         self.inspections.poll(&mut self.env);
         self.large_envelopes.poll(&mut self.env);
         let env = &mut self.env;

@@ -19,12 +19,16 @@ impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, mut request: Request) {
         self.env.set_time(now);
-        if let Some(deadline) = request.validity.deadline() {
-            request.validity.not_after = self.env.restate(deadline);
-            if request.validity.not_after.is_none() {
-                return self.env.reply(client, request.id, Outcome::Failed(Failure::lapsed()));
-            }
+        match self.restate_deadline(&mut request) {
+            Ok(()) => self.handle_restated(client, request),
+            Err(issuer) => self.await_issuer(issuer, client, request),
         }
+    }
+
+    /// Takes a request whose deadline is in this machine's terms.
+    #[inline]
+    pub(super) fn handle_restated(&mut self, client: ClientId, request: Request) {
+        let now = self.env.now;
         if request.op.needs_author() {
             self.beat.stir(now, self.env.is_crowded);
             self.record_and_serve(client, request)

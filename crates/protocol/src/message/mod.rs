@@ -17,7 +17,9 @@ use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
+use crate::base::extension::extension;
 use crate::base::identity::incarnation::IncarnationDigest;
+use crate::base::run::Gaps;
 use crate::message::audit::AuditMessage;
 use crate::message::heartbeat::{MachineHeartbeat, ReplicaHeartbeat};
 use crate::message::identity::{Comparison, Descent, Seniority};
@@ -34,6 +36,7 @@ use crate::{MachineId, Start};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Envelope {
     pub from: MachineId,
     pub(crate) from_start: Start,
@@ -45,6 +48,18 @@ pub struct Envelope {
     /// The recovery from which the sender's roster descends, which says whose numbers the messages use.
     pub(crate) lineage_head: Option<RunId>,
     pub(crate) messages: Vec<Message>,
+    #[serde(skip)]
+    pub(crate) ext: EnvelopeExt,
+}
+
+extension! {
+    #[derive(Copy)]
+    pub struct EnvelopeExt for Envelope {
+        /// How many gaps the sender has noticed. Both fields need format 10.
+        1 => pub(crate) gaps: Gaps,
+        /// How many the receiver had noticed, by the clock from which the deadlines of these changes were reckoned.
+        2 => pub(crate) to_gaps: Gaps,
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,11 +136,22 @@ pub(crate) enum Message {
     Demand(Box<Demand>),
     Orders(Box<Orders>),
     Audit(AuditMessage),
+    /// To the machine whose stamp a [deadline](crate::machine::deadlines) was reckoned from. It needs format 10. The answer repeats
+    /// the question. Times are in microseconds, each by one process's monotonic clock.
+    WhatTime {
+        asker: Start,
+        asked_at: u64,
+    },
+    TimeIs {
+        asker: Start,
+        asked_at: u64,
+        answered_at: u64,
+    },
 }
 
 impl Envelope {
     /// The most that the fields besides the messages can take when they are encoded.
-    pub(crate) const HEADER_BYTES: usize = 64;
+    pub(crate) const HEADER_BYTES: usize = 80;
 
     pub fn message_count(&self) -> usize {
         self.messages.len()
@@ -159,6 +185,8 @@ impl Message {
                 | Message::Relay(_)
                 | Message::Ping
                 | Message::Here
+                | Message::WhatTime { .. }
+                | Message::TimeIs { .. }
                 | Message::Survey(_)
                 | Message::WhichEdition(_)
                 | Message::Edition(..)

@@ -232,6 +232,11 @@ impl Proxy {
         }
     }
 
+    /// See [`Router::handle_gap`].
+    pub fn handle_gap(&mut self, began: Time) {
+        self.router.handle_gap(began);
+    }
+
     /// See [`Router::handle_dial_step`].
     pub fn handle_dial_step(&mut self, now: Time, connection: ConnectionId) {
         self.router.handle_dial_step(now, connection);

@@ -6,6 +6,7 @@
 //!              └──────┘         └─────────────┘  replies └────────────────────┘
 //! ```
 
+mod clock;
 mod monitor;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use rightlink_protocol::proxy::{Effect, Proxy};
 use rightlink_protocol::{ClientId, ClusterId, Time};
 use rightlink_wire::{Address, Request, Response};
 
+use self::clock::ProxyClock;
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
 pub use self::upstream::UpstreamCounts;
 use self::upstream::{Binding, Upstream};
@@ -80,8 +82,7 @@ pub struct ProxyServer {
     events: EventLoop,
     pacer: Pacer,
     notices: Mailbox<Notice>,
-    /// The instant that the proxy knows as [`Time::ZERO`].
-    epoch: Instant,
+    clock: ProxyClock,
     /// When the next turn must begin even if nothing arrives.
     due: Instant,
     /// Set once the proxy has been told to stop.
@@ -143,7 +144,7 @@ impl ProxyServer {
             events,
             pacer: Pacer::new(1),
             notices,
-            epoch,
+            clock: ProxyClock::new(epoch),
             due: epoch,
             stop_at: None,
             was_ready: false,
@@ -180,13 +181,12 @@ impl ProxyServer {
     /// Hands the proxy whatever has arrived, and then carries out what it wants done.
     fn turn(&mut self, began: Instant) {
         self.handle_notices(began);
-        self.upstream.receive(&|| Time::ZERO + self.epoch.elapsed(), &mut self.proxy);
-        let now = Instant::now();
-        let time = Time::ZERO + (now - self.epoch);
+        self.upstream.receive(&mut self.clock, &mut self.proxy);
         // Before the requests are taken, so that none of these clients' is still to come.
         let mut departed = VecDeque::new();
         self.departed.take_all(&mut departed);
         self.clients.receive(&mut self.requests);
+        let (time, now) = (self.clock.now(&mut self.proxy), Instant::now());
         let taken = self.requests.len();
         self.pacer.note_read(began, taken, self.clients.connections());
         for (client, mut request) in self.requests.drain(..) {
@@ -204,7 +204,7 @@ impl ProxyServer {
         }
         departed.into_iter().for_each(|client| self.proxy.handle_departure(client));
 
-        let proxy_due = self.epoch + (self.proxy.poll(time, &mut self.effects) - Time::ZERO);
+        let proxy_due = now + (self.proxy.poll(time, &mut self.effects) - time);
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Connect(connection, address) => self.upstream.connect(connection, address),

@@ -62,7 +62,7 @@ impl Stage {
 
     fn next_frame(&mut self) -> Bytes {
         loop {
-            assert!(self.server.epoch.elapsed().as_secs() < 60, "the proxy sends nothing");
+            assert!(self.server.clock.epoch.elapsed().as_secs() < 60, "the proxy sends nothing");
             if let Some(frame) = frame::split(&mut self.input, MAX_PEER_FRAME).unwrap() {
                 return frame;
             }
@@ -76,7 +76,8 @@ impl Stage {
 
     /// Gives the proxy a client's request, and returns what the machine gets for it.
     fn relay(&mut self, request: Request) -> Request {
-        let (now, kind) = (Time::ZERO + self.server.epoch.elapsed(), std::mem::discriminant(&request.op));
+        let (now, kind) =
+            (Time::ZERO + self.server.clock.epoch.elapsed(), std::mem::discriminant(&request.op));
         self.server.proxy.handle_request(now, ClientId(0), request);
         let mut sent = std::iter::repeat_with(|| Request::decode(self.next_frame()).unwrap());
         sent.find(|sent| std::mem::discriminant(&sent.op) == kind).unwrap()
@@ -93,7 +94,7 @@ impl Stage {
 
     /// Reads the clock of a run, which is as many milliseconds ahead as its number says.
     fn clock(&self, run: Run) -> u64 {
-        run.0 + self.server.epoch.elapsed().as_millis() as u64
+        run.0 + self.server.clock.epoch.elapsed().as_millis() as u64
     }
 }
 

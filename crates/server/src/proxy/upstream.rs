@@ -19,6 +19,7 @@ use rightlink_protocol::proxy::Proxy;
 use rightlink_protocol::{ClusterId, Time};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, Request, Response};
 
+use super::clock::ProxyClock;
 use crate::net::call::Call;
 use crate::net::stream::{Input, Stream};
 use crate::runtime::mailbox::{EventLoop, Mailbox};
@@ -174,13 +175,16 @@ impl Upstream {
     }
 
     /// Tells the proxy of the responses that have arrived, and of the connections that were made or lost.
-    pub fn receive(&mut self, clock: &impl Fn() -> Time, proxy: &mut Proxy) {
+    pub fn receive(&mut self, clock: &mut ProxyClock, proxy: &mut Proxy) {
         let mut steps = VecDeque::new();
         self.advanced.take_all(&mut steps);
-        steps.into_iter().for_each(|id| proxy.handle_dial_step(clock(), id));
+        for id in steps {
+            let now = clock.now(proxy);
+            proxy.handle_dial_step(now, id);
+        }
         let mut dials = VecDeque::new();
         self.dialled.take_all(&mut dials);
-        dials.into_iter().for_each(|dialled| self.finish_dial(clock(), dialled, proxy));
+        dials.into_iter().for_each(|dialled| self.finish_dial(clock.now(proxy), dialled, proxy));
         for index in mem::take(&mut self.to_read) {
             let Some(link) = &mut self.links[index] else { continue };
             match link.read(clock, &mut self.scratch, proxy) {
@@ -189,7 +193,10 @@ impl Upstream {
                 Err(_) => self.fail(index),
             }
         }
-        self.failed.drain(..).for_each(|id| proxy.handle_closed(clock(), id));
+        for id in self.failed.drain(..) {
+            let now = clock.now(proxy);
+            proxy.handle_closed(now, id);
+        }
     }
 
     /// Writes the batches that are due, and returns when the next one will be.
@@ -295,13 +302,13 @@ impl Link {
     }
 
     /// Reads once, and hands the responses to the proxy. Returns whether the socket may hold more.
-    fn read(&mut self, clock: &impl Fn() -> Time, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
+    fn read(&mut self, clock: &mut ProxyClock, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
         let Some(stream) = &mut self.stream else { return Ok(false) };
         if stream.fill(scratch)? == Input::Ended {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         // A stamp that is dated before it was given would lengthen the deadlines that are restated by it.
-        let now = clock();
+        let now = clock.now(proxy);
         while let Some(frame) = stream.next_frame(MAX_PEER_FRAME).map_err(io::Error::other)? {
             let response = Response::decode(frame).map_err(io::Error::other)?;
             self.unanswered = self.unanswered.saturating_sub(usize::from(!response.is_progress()));

@@ -11,6 +11,7 @@ use mio::event::Event;
 use rightlink_access::Guard;
 use rightlink_disk::Disk;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::base::gaps::GapWatch;
 use rightlink_protocol::roster::ReceiptKey;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
@@ -75,6 +76,7 @@ pub struct Member {
     mark_lock: Option<MarkLock>,
     /// The instant that the machine knows as [`Time::ZERO`].
     epoch: Instant,
+    gaps: GapWatch,
     /// When to warn, unless another machine has been heard by then.
     lonely_at: Option<Instant>,
     busy: BusyMeter,
@@ -191,6 +193,7 @@ impl Member {
             disk,
             mark_lock,
             epoch,
+            gaps: GapWatch::default(),
             lonely_at,
             busy: BusyMeter::new(epoch, BUSY_SPAN),
             cpu_wait: BusyMeter::new(epoch, CPU_WAIT_SPAN),
@@ -248,6 +251,7 @@ impl Member {
         clients: &mut Clients,
     ) {
         let time = self.time(now);
+        look_for_gap(&mut self.gaps, self.epoch, &mut self.machine);
         let new = self.queue_timer.waiting().max(count);
         let delay = self.queue_timer.leave(now, count);
         // The queue shrinks by one turn's requests before the rooms see that there is space again.
@@ -308,6 +312,7 @@ impl Member {
             PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
                 Ok(envelope) if envelope.from == peer => {
                     self.lonely_at.take_if(|_| !self.machine.roster().share_a_node(peer, self.owner.machine));
+                    look_for_gap(&mut self.gaps, self.epoch, &mut self.machine);
                     self.machine.note_arrival(Time::ZERO + self.epoch.elapsed());
                     self.machine.handle_envelope(time, envelope);
                 }
@@ -330,8 +335,8 @@ impl Member {
     ///
     /// Syncs and round trips take longest, so they are set going before any reply is encoded or written.
     pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Result<Option<Instant>, ServerError> {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
+        look_for_gap(&mut self.gaps, self.epoch, &mut self.machine);
+        self.machine.handle_time_of_day(TimeOfDay(since_1970().as_micros() as u64));
         if let Some(reading) = self.busy.read(now) {
             self.machine.handle_busy(reading.share);
             self.machine.handle_core_wait(reading.core_wait);
@@ -488,6 +493,22 @@ impl Member {
 
     pub fn leads_any_group(&self) -> bool {
         self.machine.leads_any_group()
+    }
+}
+
+pub fn since_1970() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Tells the machine if it has been suspended. A write that was read since then may be later than one that has yet to be.
+fn look_for_gap(gaps: &mut GapWatch, epoch: Instant, machine: &mut Machine) {
+    if let Some(length) = gaps.look(|| epoch.elapsed(), since_1970) {
+        tracing::info!(
+            event = "clock_gap",
+            ms = length.as_millis(),
+            "the computer was suspended, or its date was set forward"
+        );
+        machine.handle_gap(Time::ZERO + epoch.elapsed(), length);
     }
 }
 

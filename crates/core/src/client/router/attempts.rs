@@ -150,8 +150,9 @@ impl<T> Router<T> {
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let relayed = self.relayed_deadline(slot);
         let operation = &mut self.operations[slot.0];
-        // A write that comes with an id needs no stamp for that, but it does for its deadline.
-        let cannot_date = operation.has_foreign_id && relayed.or(self.clocks.latest()).is_none();
+        // A write that has its id needs no stamp for that, but it does for its deadline.
+        let cannot_date = matches!(operation.op, Op::Write { id: Some(_), .. })
+            && relayed.or(self.clocks.latest()).is_none();
         let doubts_machine = cannot_date || operation.doubts_machine(now, self.connections.heard_at(peer));
         let hold_until = operation.submitted + STAMP_WAIT;
         // One answer will do for a whole burst of writes.

@@ -173,6 +173,13 @@ impl<T> Router<T> {
         self.clocks.latest().filter(|_| self.session.has_stamp(now))
     }
 
+    /// Says that the driver has noticed a [gap](crate::base::gaps) when its time was `began`. It then adds the gap to its time, so
+    /// that calls end by whichever clock has moved further. Call this before handing over anything that was read after the gap.
+    pub fn handle_gap(&mut self, began: Time) {
+        self.clocks.handle_gap(began);
+        self.session.doubt_stamp(began);
+    }
+
     /// Returns the deadline that came with an operation which the router passes on.
     fn relayed_deadline(&self, slot: Slot) -> Option<Reading> {
         let Purpose::Caller(tag) = &self.operations[slot.0].purpose else { return None };

@@ -69,3 +69,13 @@ fn the_stamp_to_hand_out_is_not_from_before_the_latest_request() {
     clocks.hear(at(100), reading(1, 10_050), Some((FIRST, at(0))));
     assert_eq!(clocks.latest(), Some(reading(2, 10_050)));
 }
+
+/// The router is suspended for seven seconds, during which the machines reboot and their clock goes back.
+#[test]
+fn a_router_that_was_suspended_restates_no_deadline_by_what_it_knew_before() {
+    let (mut clocks, lapsed) = (clocks(), reading(1, 15_000));
+    clocks.handle_gap(at(100));
+    clocks.hear(at(7100), reading(1, 10_050), Some((FIRST, at(50))));
+    clocks.hear(at(7110), reading(2, 9_000), Some((OTHER, at(7105))));
+    assert_eq!(clocks.restate(at(7110), lapsed, OTHER), lapsed);
+}

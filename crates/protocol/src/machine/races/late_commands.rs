@@ -114,14 +114,14 @@ fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leav
     let mut trio = Trio::new();
     let [leader, follower, _] = trio.roles();
     trio.write(follower, "kept");
-    let start = trio.machine(leader).env.start;
+    let issuer = trio.machine(leader).env.issuer();
     let (now, mut effects) = (trio.now(follower), Vec::new());
     let machine = trio.machine_mut(follower);
     let not_after = machine.env.clock.read(now).0 + 1000;
-    let validity = Validity { not_after: Some(Stamp(not_after)), ..Validity::default() };
+    let validity = Validity::until(Some(Reading { stamp: Stamp(not_after), run: machine.env.run() }));
     machine.handle_request(now, ClientId(1), Request { validity, ..Request::new(1, put("late")) });
     machine.env.clock.hear(now, Stamp(not_after - 100));
-    machine.env.peer_clocks.hear(leader, start, Stamp(not_after - 100), now);
+    machine.env.peer_clocks.hear(issuer, Stamp(not_after - 100), now);
     machine.poll(now, &mut effects);
     let named = effects.iter().find_map(|effect| {
         let Effect::Send { envelope, .. } = effect else { return None };
@@ -186,7 +186,7 @@ fn deadline_by_a_clock_ahead(trio: &mut Trio, follower: MachineId) -> Validity {
     let env = &mut trio.machine_mut(follower).env;
     let stamp = env.clock.read(now).0 + 30;
     env.clock.hear(now, Stamp(stamp));
-    Validity::until(Some(Reading { stamp: Stamp(stamp + 50), run: env.clock.run(env.start) }))
+    Validity::until(Some(Reading { stamp: Stamp(stamp + 50), run: env.run() }))
 }
 
 #[test]
@@ -222,7 +222,7 @@ fn a_search_that_is_past_its_deadline_says_that_it_has_lapsed() {
     let mut trio = Trio::new();
     let [_, follower, _] = trio.roles();
     let env = &trio.machine(follower).env;
-    let passed = Reading { stamp: Stamp(1), run: env.clock.run(env.start) };
+    let passed = Reading { stamp: Stamp(1), run: env.run() };
     let request = trio.submit_valid(Validity::until(Some(passed)), follower, put("late"));
     let outcome = trio.wait(request);
     assert!(

@@ -8,6 +8,7 @@ mod callers;
 mod collectors;
 mod copies;
 mod costly_requests;
+mod deadlines;
 mod disk;
 mod extremes;
 mod farewell;
