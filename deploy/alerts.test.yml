@@ -26,7 +26,9 @@ tests:
       - *member
       - { series: 'rightlink_groups_rolled_back{instance="a"}', values: 0x4 2x4 0x10 }
       - { series: 'rightlink_recovery_missed{instance="a"}', values: 0x14 1x4 }
+      - { series: 'rightlink_groups_lacking_receipts{instance="a"}', values: 0 1 0x17 }
     promql_expr_test:
+      - { expr: *firing, eval_time: 1m, exp_samples: [{ labels: '{alertname="RightlinkReceiptUnknown"}', value: 1 }] }
       - { expr: *firing, eval_time: 4m, exp_samples: [] }
       - { expr: *firing, eval_time: 5m, exp_samples: [{ labels: '{alertname="RightlinkRolledBack"}', value: 1 }] }
       - { expr: *firing, eval_time: 12m, exp_samples: [] }

@@ -26,6 +26,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "A group that {{ $labels.instance }} leads lacks writes that it had confirmed" }
 
+      - alert: RightlinkReceiptUnknown
+        expr: rightlink_groups_lacking_receipts > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A caller has shown {{ $labels.instance }} a receipt that was lost or invented" }
+
       - alert: RightlinkRecoveryMissed
         expr: rightlink_recovery_missed == 1
         labels: { severity: page }

@@ -44,3 +44,18 @@ One receipt cannot be enough: an honest proxy with many forgers and one true rec
 
 **The key can still differ although no machine or private key has changed.** An independent test of the core paused the first machine as `upgrade finalize` ended, which does not wait for the key. After 5.4 s that machine was missing, and the second gave its own (`ReceiptTags::tick`).
 With TLS, a return to earlier images and a second finalize then silenced the alarm in six runs of six, though the receipt was refused. During those seconds an invented receipt also raised a false alarm. We have not tried to fix either.
+
+## The lesser alert
+
+Every remaining case had one cause: a refusal either paged or said nothing, so each doubt about a tag had to be settled as a false page or a missed rollback.
+A lost receipt that is not believed now raises a lesser alert, which is a note in `status` and a ticket in `alerts.yml`. That covers a tag of zero, another key, a caller or a proxy that has used up its guesses, and a cluster without a key, which used to take the caller's word and page.
+The two alerts have separate state, so raising the lesser one neither raises nor hides the other. Forgers behind one proxy can still turn an honest caller's page into a ticket, but it takes eight of their certificates, and the witnesses' page does not depend on callers at all.
+
+| Option | Why not |
+|---|---|
+| A longer tag | A receipt has 22 bytes, which gRPC callers and cursors keep |
+| Forget forgers after a while | A stolen proxy would then have unlimited guesses |
+| Make the lesser alert a problem in `status` | Any caller could then make a sound cluster unwell |
+
+An invented recovery is still reported while half of the machines are away. The machine can ask nobody then, and a true one looks the same.
+`a_lost_receipt_whose_tag_proves_nothing_is_refused_and_raises_only_the_lesser_alarm` and `nobody_is_believed_while_the_cluster_has_no_key` are the tests.

@@ -64,6 +64,7 @@ pub fn merge<'a>(shards: impl IntoIterator<Item = &'a MachineStatus>) -> Machine
         node.probation = node.probation.into_iter().chain(shard.probation).max_by_key(|&(_, left)| left);
         node.sync_wait = node.sync_wait.max(shard.sync_wait);
         (node.busy, node.handicap) = (node.busy.max(shard.busy), node.handicap.max(shard.handicap));
+        node.ext.unproven_rollbacks.extend(&shard.ext.unproven_rollbacks);
         let alarms = &mut node.ext.alarms;
         alarms.rolled_back.extend(&shard.ext.alarms.rolled_back);
         alarms.missed_recovery = alarms.missed_recovery.or(shard.ext.alarms.missed_recovery);

@@ -262,12 +262,6 @@ impl Env {
         Some(Route { fences, group, leader: self.roster.node_address_of(leader)?, replicas })
     }
 
-    /// Whether receipts are given and checked. A machine of format 7 could not pass them on.
-    #[inline]
-    pub fn has_receipts(&self) -> bool {
-        self.format() >= Format::V8
-    }
-
     #[inline]
     pub fn issuer(&self) -> Issuer {
         Issuer { machine: self.me, start: self.start, gaps: self.clock.gaps() }

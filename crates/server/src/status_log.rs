@@ -69,6 +69,15 @@ impl Chronicle {
             info!(event = "machines_heard", "this machine has missed no recovery, and votes again");
         }
         note_alarms(&before.ext.alarms, &after.ext.alarms);
+        for group in
+            after.ext.unproven_rollbacks.iter().filter(|group| !before.ext.unproven_rollbacks.contains(group))
+        {
+            warn!(
+                event = "receipt_unknown",
+                group = group.0,
+                "the group lacks a receipt that its caller may have invented. See `rightlink status`"
+            );
+        }
         let name =
             |id: MachineId| machine.roster().node_address_of(id).map_or(id.to_string(), |a| a.to_string());
         let mut gone: BTreeMap<_, _> =

@@ -33,7 +33,7 @@ def restart(site):
 
 
 with Site(PORT) as site:
-    if {"upgraded", "unfinalized"} & set(sys.argv):
+    if "upgraded" in sys.argv:
         site.start(0, program=PREVIOUS)
         site.until(lambda: subprocess.run([PREVIOUS, *site.command("init")[1:]]).returncode == 0, "nothing was founded")
         restart(site)

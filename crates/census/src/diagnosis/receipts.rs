@@ -48,6 +48,22 @@ pub fn rolled_back(census: &Census) -> Option<String> {
     })
 }
 
+/// The note, if a group lacks a receipt that may have been invented, and none that is known to have been given.
+pub fn unproven_rollbacks(census: &Census) -> Option<String> {
+    let is_proven = |group| census.up().any(|status| status.ext.alarms.rolled_back.contains(group));
+    let groups = census.up().flat_map(|status| &status.ext.unproven_rollbacks);
+    let groups: BTreeSet<_> = groups.filter(|&group| !is_proven(group)).collect();
+    (!groups.is_empty()).then(|| {
+        format!(
+            "In the last hour, callers were refused for receipts that {} ({}) cannot find, and that may have been damaged or \
+             invented. If machines of theirs were restored from images, confirmed writes may be lost. If not, find the program \
+             that is being refused.",
+            count(groups.len(), "group"),
+            list(groups)
+        )
+    })
+}
+
 /// The problem, if a client has been told of a recovery that these machines have not heard of.
 pub fn missed_recovery(census: &Census) -> Option<String> {
     let behind = census.up().filter(|status| status.ext.alarms.missed_recovery.is_some());

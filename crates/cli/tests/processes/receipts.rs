@@ -100,6 +100,38 @@ async fn a_sound_receipt_without_a_tag_does_not_silence_the_alarm_of_a_lost_one(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_receipt_whose_tag_proves_nothing_is_refused_and_raises_only_the_lesser_alarm() {
+    let (cluster, all) = (Cluster::up(3, "--cache-mb 8"), [0, 1, 2]);
+    let present = async |receipts: &[Receipt]| {
+        cluster.client().await.pass_on(Op::Get { key: "k".into() }, Seen::new(0, receipts.into())).await
+    };
+    take_images(&cluster, &all);
+    put(&cluster.client().await, "new").await;
+    let lost = eventually("a receipt comes", async || present(&[]).await.ok()?.receipt).await;
+    restore_images(&cluster, &all).await;
+    put(&cluster.client().await, "other").await;
+    let any_metric = |line| {
+        all.into_iter().any(|node| fetch(&cluster.local.address(node), "/metrics").unwrap().1.contains(line))
+    };
+    assert!(!any_metric("groups_lacking_receipts 1"));
+
+    // After a wrong tag, its caller's right one may be a lucky guess.
+    for receipt in [lost.with_tag(0), Receipt { index: lost.index ^ 1, ..lost }, lost] {
+        let refusal = present(&[receipt]).await.unwrap_err();
+        assert!(matches!(refusal, Error::Refused { kind: Some(FailureKind::RolledBack), .. }), "{refusal}");
+        let status = cluster.run("status").stdout;
+        assert!(
+            status.contains("receipts that 1 group (1) cannot find") && !status.contains("Rolled back"),
+            "{status}"
+        );
+    }
+    assert!(any_metric("groups_lacking_receipts 1") && !any_metric("groups_rolled_back 1"));
+    let has_logged =
+        |node| fs::read_to_string(cluster.local.log_path(node)).unwrap().contains("receipt_unknown");
+    until("the event is logged", || all.into_iter().any(has_logged)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lookup_by_parcel_gives_receipts_and_checks_them() {
     let (cluster, all) = (Cluster::up(3, "--cache-mb 8"), [0, 1, 2]);
     cluster.run("set parcel-index on").succeeds();

@@ -73,6 +73,8 @@ extension! {
         40 => pub is_leaving: bool,
         /// What clients have lately shown its groups to lack.
         50 => pub alarms: super::ReceiptAlarms,
+        /// The groups that lack receipts which were presented lately, and which their callers may have invented.
+        51 => pub unproven_rollbacks: Vec<GroupId>,
         /// Its id as an elector, while its roster has all that its watermark names.
         20 => pub elector: Option<ElectorId>,
         /// Its computer does not count toward the quorum of a restart yet, so no other machine should be replaced.

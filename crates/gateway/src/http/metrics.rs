@@ -166,6 +166,8 @@ impl Page<'_> {
         )?;
         let help = "Groups that it has found in the last hour to lack changes for which there is a receipt";
         self.gauge("groups_rolled_back", help, status.ext.alarms.rolled_back.len() as f64)?;
+        let help = "Groups that have lacked a receipt in the last hour which its caller may have invented";
+        self.gauge("groups_lacking_receipts", help, status.ext.unproven_rollbacks.len() as f64)?;
         let help = "Whether a client has been told of a recovery that it has not heard of";
         self.gauge("recovery_missed", help, status.ext.alarms.missed_recovery.is_some().into())?;
         self.gauge("copied_runs", "Runs of nodes in its copies of the tree", status.runs as f64)?;

@@ -356,6 +356,7 @@ impl Machine {
             traffic: self.traffic.clone(),
             ext: MachineStatusExt {
                 alarms: self.receipt_alarms(),
+                unproven_rollbacks: self.env.identity.alarms.unproven_rollbacks(),
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
                 holds_moves: self.env.is_held(crate::admin::Chore::Moves),

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::roster::{ReceiptKey, Applicant, Roster, Settings};
 use rightlink_protocol::{ClusterId, Format, Limits, Machine, MachineId, Start, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
@@ -180,8 +180,9 @@ impl World {
         let shards = if shards_join { 1 } else { shards };
         let founders =
             Applicant::with_shards(&Vec::from_iter((1..=machines).map(|n| (world.applicant(n), shards))));
-        let roster =
+        let mut roster =
             Roster::found_in(world.setup.format, ClusterId(1), world.setup.settings.clone(), &founders);
+        roster.offer_receipt_key(ReceiptKey([7; 16]), 0);
         for founder in founders {
             world.admit(&founder, roster.clone());
         }

@@ -24,6 +24,7 @@ const INQUIRY_TIMEOUT: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Alarms {
     rolled_back: BTreeMap<GroupId, Time>,
+    unproven_rollbacks: BTreeMap<GroupId, Time>,
     missed_recovery: Option<MissedRecovery>,
     /// When the electors last denied a recovery.
     denied_at: Option<Time>,
@@ -43,6 +44,15 @@ impl Alarms {
     /// Notes that `group` lacks entries for which a client or a witness has a receipt.
     pub fn raise_rollback(&mut self, group: GroupId, now: Time) {
         self.rolled_back.insert(group, now);
+    }
+
+    /// Notes the same of a receipt that its caller may have invented.
+    pub fn raise_unproven_rollback(&mut self, group: GroupId, now: Time) {
+        self.unproven_rollbacks.insert(group, now);
+    }
+
+    pub fn unproven_rollbacks(&self) -> Vec<GroupId> {
+        self.unproven_rollbacks.keys().copied().collect()
     }
 
     /// Notes that a client has been told of a recovery that neither `group` nor this machine has heard of.
@@ -74,6 +84,7 @@ impl Alarms {
         let (alarms, known) = (&mut env.identity.alarms, env.roster.recoveries());
         let is_recent = |raised: Time| env.now - raised < REPORTED_FOR;
         alarms.rolled_back.retain(|_, raised| is_recent(*raised));
+        alarms.unproven_rollbacks.retain(|_, raised| is_recent(*raised));
         // In format 7 there is no electorate, and no client is told of a recovery.
         alarms.missed_recovery.take_if(|missed| {
             missed.recovery <= known || env.roster.electorate().is_none() || !is_recent(missed.raised_at)

@@ -1,7 +1,7 @@
 //! Tagging the receipts that this machine gives, and judging whether one that a group lacks was ever given.
 //!
-//! A refusal never depends on a tag. Only the alarm does. A receipt has room for a short tag, so each caller gets one guess:
-//! once it has presented a wrong tag, its word counts for nothing here.
+//! A refusal never depends on a tag, which only decides between the alarm and a lesser one. A receipt has room for a short tag,
+//! so each caller gets one guess: once it has presented a wrong tag, its word raises only the lesser alarm here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +11,7 @@ use rightlink_wire::{CallerNumber, Receipt, Seen};
 use crate::base::places::Holder;
 use crate::env::Env;
 use crate::roster::{Change, ReceiptKey, Roster};
-use crate::{Format, MachineId, PartyId};
+use crate::{MachineId, PartyId};
 
 /// A proxy could invent callers. So once this many of its callers have presented a wrong tag, one right tag may be luck, and
 /// it takes two.
@@ -49,24 +49,18 @@ impl ReceiptTags {
     /// Returns the receipt as a client is given it. Without a key it still has the tagged form, so that a later one is greater.
     #[inline]
     pub fn tag(&self, receipt: Receipt, roster: &Roster) -> Receipt {
-        match self.key(roster) {
-            Some(key) => key.tag(receipt),
-            None if roster.format() >= Format::V9 => receipt.with_tag(0),
-            None => receipt,
-        }
+        self.key(roster).map_or_else(|| receipt.with_tag(0), |key| key.tag(receipt))
     }
 
-    /// Says whether the cluster has given all these receipts of `group`. Without a key it must take the sender's word.
-    /// A query without a sender is another group's question, and that group judges its caller itself.
+    /// Says whether the cluster has given all these receipts of `group`. Without a key nothing shows that.
     pub fn believes(
         &mut self,
-        sender: Option<(MachineId, PartyId)>,
+        (machine, sender): (MachineId, PartyId),
         seen: &Seen,
         group: GroupId,
         roster: &Roster,
     ) -> bool {
-        let Some(key) = self.key(roster) else { return true };
-        let Some((machine, sender)) = sender else { return false };
+        let Some(key) = self.key(roster) else { return false };
         let (party, caller) = sender.split();
         let guesses = self.guesses.entry((machine, party)).or_default();
         if guesses.forgers.contains(&caller) || guesses.forgers.len() >= FORGERS_FOR_TWO_TAGS {
@@ -92,7 +86,6 @@ impl ReceiptTags {
         tags.last_key = tags.key(roster);
         let giver = || roster.machines.iter().find(|(_, entry)| !entry.missing).map(|(&id, _)| id);
         if roster.receipt_key().is_none()
-            && roster.format() >= Format::V9
             && (roster.is_receipt_key_withheld() || giver() == Some(env.me))
             && roster.recovery().is_none()
             && !roster.is_unfinished_fork()
@@ -115,6 +108,20 @@ mod tests {
     use crate::{ClientId, ClusterId, Start};
 
     #[test]
+    fn nobody_is_believed_while_the_cluster_has_no_key() {
+        let founder = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let (roster, mut tags) =
+            (Roster::found(ClusterId(1), Default::default(), &[founder]), ReceiptTags::default());
+        let given = tags.tag(Receipt { group: GroupId(1), index: 9, hash: 5, recovery: 0 }, &roster);
+        assert!(!tags.believes(
+            (MachineId(1), ClientId(1).party()),
+            &Seen::new(0, vec![given]),
+            given.group,
+            &roster
+        ));
+    }
+
+    #[test]
     fn a_caller_has_one_guess_and_silences_no_other_behind_its_proxy() {
         let founder = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
         let mut roster = Roster::found(ClusterId(1), Default::default(), &[founder]);
@@ -126,7 +133,7 @@ mod tests {
         let another = tags.tag(Receipt { index: 10, ..plain }, &roster);
         let mut believes = |caller, receipts: &[Receipt]| {
             let sender = (MachineId(1), ClientId(7 << 48).party().with_caller(CallerNumber::new(caller)));
-            tags.believes(Some(sender), &Seen::new(0, receipts.into()), plain.group, &roster)
+            tags.believes(sender, &Seen::new(0, receipts.into()), plain.group, &roster)
         };
         let forged = Receipt { hash: 6, ..given };
         assert!(!believes(1, &[plain]) && believes(1, &[given]));

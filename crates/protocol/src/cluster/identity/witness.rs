@@ -89,9 +89,7 @@ impl Witness {
 
     /// Tells the unheard groups that this machine has restarted. Before its restart check, its roster may not name them all.
     fn remind(env: &mut Env) {
-        let may_remind = env.has_receipts()
-            && !env.identity.roster_check.is_pending()
-            && !planted!(WitnessRestartsInSilence);
+        let may_remind = !env.identity.roster_check.is_pending() && !planted!(WitnessRestartsInSilence);
         let witness = &mut env.identity.witness;
         if !may_remind || env.now < witness.may_remind_at {
             return;

@@ -73,10 +73,8 @@ impl Core {
             {
                 self.foreign_receipts.checks.values_mut().for_each(Check::handle_arrival);
             }
-            if env.has_receipts() {
-                let givers = &self.state.ledger.ext.givers;
-                verdict = verdict.max(self.foreign_receipts.judge(receipt, own, givers, env));
-            }
+            let givers = &self.state.ledger.ext.givers;
+            verdict = verdict.max(self.foreign_receipts.judge(receipt, own, givers, env));
         }
         verdict
     }

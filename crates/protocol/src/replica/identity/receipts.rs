@@ -17,7 +17,7 @@ use crate::env::Env;
 use crate::message::query::{Answer, Query};
 use crate::replica::Core;
 use crate::roster::RecoveryNumber;
-use crate::{Format, Index, MachineId, PartyId};
+use crate::{Index, MachineId, PartyId};
 
 impl Core {
     /// Returns the receipt for an answer that is made from the present state. A group that is sealed to retire gives none,
@@ -25,14 +25,10 @@ impl Core {
     #[inline]
     pub(crate) fn receipt(&self, env: &Env) -> Option<Receipt> {
         let group = self.state.group();
-        // The group's log and this machine's roster reach format 9 at different times, but a date and a tag go together.
-        let is_dated = self.state.ledger.format().max(env.format()) >= Format::V9;
-        let dated = |receipt: Receipt| {
+        (!self.state.ledger.handoffs.is_sealed()).then(|| {
+            let receipt = self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into());
             env.identity.receipt_tags.tag(receipt.with_date(self.state.ledger.ext.givers.date()), &env.roster)
-        };
-        (env.has_receipts() && !self.state.ledger.handoffs.is_sealed())
-            .then(|| self.consensus.applied_prefix().receipt(group, self.recovery_to_tell(env).into()))
-            .map(|receipt| if is_dated { dated(receipt) } else { receipt })
+        })
     }
 
     /// Returns the entries that a receipt of this group names.
@@ -99,7 +95,8 @@ pub fn refuse_as_rolled_back(query: Query, group: GroupId, env: &mut Env) {
     env.answer(query, Answer::Done { outcome, found: None });
 }
 
-/// Raises the alarm for a client's receipt that `group` lacks, unless it was invented, and returns the refusal.
+/// Raises an alarm for a client's receipt that `group` lacks, and returns the refusal. It is the lesser one unless the tag shows
+/// that the receipt was given. A query without a sender is another group's question, and that group judges its caller itself.
 pub fn report_rollback(
     sender: Option<(MachineId, PartyId)>,
     seen: &Seen,
@@ -107,14 +104,14 @@ pub fn report_rollback(
     env: &mut Env,
 ) -> Outcome {
     env.counters.refusals += 1;
-    if env.identity.receipt_tags.believes(sender, seen, group, &env.roster) {
-        env.identity.alarms.raise_rollback(group, env.now);
+    match sender.map(|sender| env.identity.receipt_tags.believes(sender, seen, group, &env.roster)) {
+        Some(true) => env.identity.alarms.raise_rollback(group, env.now),
+        Some(false) => env.identity.alarms.raise_unproven_rollback(group, env.now),
+        None => {}
     }
     let reason =
         format!("group {group} has been rolled back: it lacks changes that it had confirmed to this client");
-    // A machine's status counts its failures by kind, and tools of format 7 do not know this one.
-    let kind = if env.has_receipts() { FailureKind::RolledBack } else { FailureKind::Unavailable };
-    Outcome::failed(kind, reason)
+    Outcome::failed(FailureKind::RolledBack, reason)
 }
 
 /// Has the electors asked about the unknown recovery that a request names. Returns false once they have denied it, or it is reported.

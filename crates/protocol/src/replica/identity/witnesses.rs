@@ -73,7 +73,7 @@ impl ReceiptSender {
     /// Sends the receipt of the last change. Once the group is idle and each witness has confirmed that, it sends nothing.
     pub fn tick(&mut self, proposals: &mut Proposals, core: &Core, env: &mut Env) {
         self.report_loss(proposals, core, env);
-        if env.now < self.may_send_at || !env.has_receipts() {
+        if env.now < self.may_send_at {
             return;
         }
         self.may_send_at = env.now + SEND_EVERY;
@@ -185,8 +185,7 @@ impl ReceiptCheck {
         let is_newcomer = !self.may_be_vouched_for && core.consensus.membership().learners.contains(&env.me);
         let is_synced = |receipt| core.covers(&receipt) && receipt.position <= core.consensus.last_synced();
         // Until the restart check has passed, the machine's roster may be as old as the replica.
-        let awaits_roster =
-            !is_cleared && core.holds_roster(env) && env.has_receipts() && !planted!(RosterProvenBeforeCheck);
+        let awaits_roster = !is_cleared && core.holds_roster(env) && !planted!(RosterProvenBeforeCheck);
         (self.is_settled || is_newcomer)
             && !awaits_roster
             && (self.receipts(core, env).all(is_synced) || planted!(ProofIgnoresWitnesses))
