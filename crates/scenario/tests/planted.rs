@@ -58,6 +58,7 @@ mod hunt {
                 "receipts-witnesses-give-images-away"
             }
             Bug::VoteIgnoresWitnesses | Bug::WitnessLogsNothing => "receipts-witnesses-outrank-a-vouch",
+            Bug::WitnessesHaveOneSecond => "receipts-witnesses-that-boot-later",
             Bug::WitnessRestartsInSilence => "receipts-witnesses-with-new-disks",
             Bug::CheckpointHasNoReceipt => "receipts-witnesses-of-a-group-that-has-restarted",
             Bug::RosterIsNoWitness => "receipts-roster-keeps-old-members-out",

@@ -142,6 +142,8 @@ fn cause_of_outage(census: &Census, group: &Group) -> String {
         "Some of them wait for a fork.".into()
     } else if has_restarted && group.is_electing() {
         "They have restarted, and wait for more machines.".into()
+    } else if let Some(wait) = receipts::awaited_witnesses(census, group, &down) {
+        wait
     } else if let Some(partition) =
         partition::describe(census, group).filter(|_| down.is_empty() || group.is_electing())
     {

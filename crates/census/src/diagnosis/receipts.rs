@@ -33,6 +33,21 @@ pub fn witnessed_loss(census: &Census, group: &Group, down: &[MachineId]) -> Opt
     })
 }
 
+/// Says why the group has stopped, if all its voters are up and some wait for machines outside it.
+pub fn awaited_witnesses(census: &Census, group: &Group, down: &[MachineId]) -> Option<String> {
+    let waiting = || group.replicas.iter().filter(|(_, replica)| !replica.ext.awaited_witnesses.is_empty());
+    let silent: BTreeSet<_> =
+        waiting().flat_map(|(_, replica)| replica.ext.awaited_witnesses.iter().copied()).collect();
+    (down.is_empty() && !silent.is_empty()).then(|| {
+        format!(
+            "They have rebooted, and wait up to a minute for {}, which would know if they were restored from images. If you \
+             know that they were not, run `rightlink vouch {}`.",
+            addresses(census, silent),
+            census.addresses(waiting().map(|&(machine, _)| machine)).join(" ")
+        )
+    })
+}
+
 /// The problem, if a client or a witness has lately presented a receipt that its group lacks.
 pub fn rolled_back(census: &Census) -> Option<String> {
     let groups: BTreeSet<_> = census.up().flat_map(|status| &status.ext.alarms.rolled_back).collect();

@@ -189,6 +189,8 @@ extension! {
     pub struct ReplicaStatusExt for ReplicaStatus {
         /// A committed entry that it must get before it is proven, since a machine outside the group has its receipt.
         50 => pub lacks_witnessed: Option<Position>,
+        /// The silent machines outside the group for which it waits, since its disk may be an image.
+        51 => pub awaited_witnesses: Vec<MachineId>,
         /// It is halted, and a recovery would read only what its log has written: no leaves of an unfinished copy or of a stash.
         141 => pub has_only_its_log: bool,
         /// Its counter of revisions, from format 10 on.

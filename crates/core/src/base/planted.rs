@@ -51,6 +51,7 @@ mod switch {
         TellRecoveryEarly,
         ProofIgnoresWitnesses,
         WitnessesAreIgnored,
+        WitnessesHaveOneSecond,
         VoteIgnoresWitnesses,
         WitnessLogsNothing,
         RosterIsNoWitness,

@@ -77,6 +77,10 @@ impl Replica {
                 last_revision: Some(state.ledger.last_revision())
                     .filter(|_| env.format() >= crate::Format::V10)
                     .unwrap_or_default(),
+                awaited_witnesses: match self.is_proven() {
+                    true => Vec::new(),
+                    false => self.receipt_check.overdue(&self.core, env),
+                },
                 has_only_its_log: self.is_halted()
                     && !is_beside_stash
                     && state.staged.fetched_leaves().next().is_none(),

@@ -7,6 +7,9 @@
 //! The roster is a receipt of its own group, and the restart check brings the newest that a majority of the machines has.
 //! So that group cannot go back past a recovery or a revocation, whichever of its members and witnesses are silent.
 //!
+//! Two images boot no slower than the witnesses do. So a replica that may be one, and that its group needs, waits until two
+//! witnesses have answered. An operator's word ends that wait, and so does [`LONGEST_WAIT`], since the witnesses may be dead.
+//!
 //! A group whose witnesses were all silent may have gone on without a write. Its members could then never be proven
 //! again. So each new leader asks every witness what it holds, however long that takes. If the leader's log lacks that
 //! entry, it raises the alarm and has everyone drop the receipt.
@@ -21,6 +24,7 @@ use crate::cluster::identity::witness::witnesses_of;
 use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::message::Message;
+use crate::message::heartbeat::RejoinPhase;
 use crate::message::receipts::ReceiptMessage;
 use crate::ops::{Probe, Proposals};
 use crate::replica::{Core, Replica};
@@ -29,6 +33,10 @@ use crate::{Index, MachineId, Time};
 const SEND_EVERY: Duration = Duration::from_millis(200);
 /// How long a replica waits for a silent witness, once it has been [cleared](super::clearance). Until then most machines may be away.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a replica that may be an image, while fewer than [`ENOUGH_ANSWERS`] have come.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+/// One witness may have missed the last receipt, or have gone back itself.
+const ENOUGH_ANSWERS: usize = 2;
 
 /// Returns a receipt that covers every change in a state that came from a checkpoint or a snapshot.
 pub fn receipt_of_restored(consensus: &Consensus) -> Option<CommitReceipt> {
@@ -130,7 +138,9 @@ impl ReceiptSender {
 #[derive(Default)]
 pub struct ReceiptCheck {
     answers: BTreeMap<MachineId, Option<CommitReceipt>>,
-    deadline: Option<Time>,
+    cleared_at: Option<Time>,
+    has_waited: bool,
+    is_vouched: bool,
     /// Every witness has answered, or has had its time.
     is_settled: bool,
     /// The replica started with a watermark that fits, so an operator's word alone could prove it.
@@ -146,16 +156,43 @@ impl ReceiptCheck {
 
     /// Asks the witnesses that have not answered. A late answer counts for as long as the replica is not proven.
     pub fn tick(&mut self, is_cleared: bool, core: &Core, env: &mut Env) {
-        let mut silent = witnesses_of(core.state.group(), &env.roster);
-        silent.retain(|witness| !self.answers.contains_key(witness));
+        let silent = self.silent(core, env);
         if is_cleared {
-            self.deadline.get_or_insert(env.now + ANSWER_TIMEOUT);
+            self.cleared_at.get_or_insert(env.now);
         }
-        self.is_settled = silent.is_empty() || self.deadline.is_some_and(|deadline| env.now >= deadline);
+        let is_proven = |&&voter: &&_| core.mates.live(voter, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven);
+        let is_needed = core.consensus.membership().voters.iter().filter(is_proven).count() < 2;
+        let may_be_image = self.may_be_vouched_for && !self.is_vouched && !env.health.trusts_watermark;
+        // The restart check has already asked half of all machines about the roster's group.
+        let waits_long = may_be_image
+            && is_needed
+            && self.answers.len() < ENOUGH_ANSWERS
+            && !core.holds_roster(env)
+            && !planted!(WitnessesHaveOneSecond);
+        let patience = if waits_long { LONGEST_WAIT } else { ANSWER_TIMEOUT };
+        self.has_waited |= self.cleared_at.is_some_and(|at| env.now - at >= patience);
+        self.is_settled = silent.is_empty() || self.has_waited;
         core.tell(silent, ReceiptMessage::Ask(env.start), env);
         if let Some(receipt) = self.unmet(core, env) {
             core.tell(core.consensus.leader(), ReceiptMessage::Check(receipt), env);
         }
+    }
+
+    /// Takes an operator's word that the disk is no image.
+    pub fn vouch(&mut self) {
+        self.is_vouched = true;
+    }
+
+    fn silent(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let mut silent = witnesses_of(core.state.group(), &env.roster);
+        silent.retain(|witness| !self.answers.contains_key(witness));
+        silent
+    }
+
+    /// Lists the witnesses for which the replica has been waiting for longer than any replica would.
+    pub fn overdue(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let is_late = !self.is_settled && self.cleared_at.is_some_and(|at| env.now - at > ANSWER_TIMEOUT);
+        if is_late { self.silent(core, env) } else { Vec::new() }
     }
 
     fn handle_answer(&mut self, from: MachineId, held: Option<CommitReceipt>, core: &Core, env: &Env) {
