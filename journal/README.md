@@ -391,7 +391,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [441](bug-441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
 | [442](bug-442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
 | [443](bug-443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
-| [447](bug-447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | open |
+| [447](bug-447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | fixed in format 10 |
 | [362](bug-362-first-feed-stops-at-a-dead-range.md) | A first feed held back all keys behind a dead range | fixed |
 | [371](bug-371-feed-stays-with-a-cut-off-machine.md) | A Python or gRPC feed stayed with a machine or a proxy that was cut off | fixed |
 | [372](bug-372-where-stays-with-a-cut-off-machine.md) | `where` stayed with a machine that was cut off | fixed |

@@ -161,7 +161,7 @@ func (c *client) put(key, value []byte) error {
 		}
 		if id == nil {
 			c.writes++
-			id = &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp.Stamp, SettledBelow: c.writes}
+			id = &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp.Stamp, SettledBelow: c.writes, Nonce: rand.Uint64()}
 		}
 		notAfter := max(0, int64(c.stamp.Stamp)+lapsesAt.Sub(c.stampedAt).Milliseconds())
 		deadline := &pb.Deadline{NotAfter: uint64(notAfter), Run: c.stamp.Run, IsFirstAttempt: allRefused}

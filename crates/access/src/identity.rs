@@ -47,14 +47,17 @@ impl Identity {
     /// Returns the origin of a write that this caller has sent, with the origin that it has `claimed`. A proxy is added to the
     /// write's way. A client's claim is dropped, or it could pose as many callers, and use up the share of the proxy that it calls.
     pub fn origin_of_write(&self, claimed: Option<Caller>) -> Option<Caller> {
-        let Caller { number, via, is_first_attempt } = claimed.unwrap_or_default();
+        let Caller { number, via, is_first_attempt, nonce } = claimed.unwrap_or_default();
         let Role::Proxy(grant) = &self.role else {
-            let own = is_first_attempt.then(|| Caller { is_first_attempt, ..Caller::default() });
+            let own = claimed
+                .map(|_| Caller { is_first_attempt, nonce, ..Caller::default() })
+                .filter(|own| *own != Caller::default());
             return if self.role.serves_clients() { claimed } else { own };
         };
         Some(Caller {
             number,
             is_first_attempt,
+            nonce,
             via: via.through(proxy_id(&self.name), grant.depots.is_some()),
         })
     }

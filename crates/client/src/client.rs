@@ -9,7 +9,7 @@ use rightlink_access::Credentials;
 use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
-use rightlink_wire::{Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
+use rightlink_wire::{Nonce, Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
@@ -73,6 +73,7 @@ pub struct Client {
     outwaits_writes: bool,
     not_after: Option<Reading>,
     is_first_attempt: bool,
+    nonce: Nonce,
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
@@ -100,7 +101,9 @@ impl Client {
             binding = Binding::to(id);
         }
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
-        let router = Router::new(seed, &address.hosts).sharing(binding.receipts());
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).expect("the operating system has a source of randomness");
+        let router = Router::new(seed, &address.hosts).with_secret(secret).sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
         let has_dropped_writes = driver.has_dropped_writes.clone();
@@ -116,6 +119,7 @@ impl Client {
             outwaits_writes: false,
             not_after: None,
             is_first_attempt: false,
+            nonce: Nonce::NONE,
             tls,
             binding,
             principal: None,
@@ -165,16 +169,11 @@ impl Client {
         Client { outwaits_writes, ..self.clone() }
     }
 
-    /// Returns a clone for passing on the writes of an author who has named their deadline, from a [`Client::reading`].
+    /// Returns a clone for passing on one attempt at a write, with what its author has said of it. The deadline is from a
+    /// [`Client::reading`].
     #[doc(hidden)]
-    pub fn with_deadline(&self, not_after: Reading) -> Client {
-        Client { not_after: Some(not_after), ..self.clone() }
-    }
-
-    /// Says whether the author of the writes that it passes on is sending them for the first time.
-    #[doc(hidden)]
-    pub fn for_first_attempts(self, is_first_attempt: bool) -> Client {
-        Client { is_first_attempt, ..self }
+    pub fn for_attempt(&self, not_after: Option<Reading>, is_first_attempt: bool, nonce: Nonce) -> Client {
+        Client { not_after, is_first_attempt, nonce, ..self.clone() }
     }
 
     /// A clone whose calls wait their turn only among themselves.
@@ -397,6 +396,7 @@ impl Client {
             wants_failure,
             not_after,
             is_first_attempt: self.is_first_attempt,
+            nonce: self.nonce,
             change,
         };
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();

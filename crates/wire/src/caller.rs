@@ -13,8 +13,30 @@ pub struct Caller {
     /// It only divides the sender's own share of what a leader reserves for sessions.
     pub number: Option<CallerNumber>,
     pub via: Via,
-    /// Its author has sent it by no other way, so no honest proxy off this one can have made it yet.
+    /// Its author has sent it by no other way, so no honest proxy off this one can have made it yet. Only a group of
+    /// format 9 goes by this.
     pub is_first_attempt: bool,
+    pub nonce: Nonce,
+}
+
+/// Random bits that a write's author draws for it, and sends with each attempt. A proxy that has them has been sent the write.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce([u8; 8]);
+
+impl Nonce {
+    pub const NONE: Nonce = Nonce([0; 8]);
+}
+
+impl From<u64> for Nonce {
+    fn from(bits: u64) -> Nonce {
+        Nonce(bits.to_le_bytes())
+    }
+}
+
+impl From<Nonce> for u64 {
+    fn from(nonce: Nonce) -> u64 {
+        u64::from_le_bytes(nonce.0)
+    }
 }
 
 /// Says who, besides its author, could have chosen a write's id.

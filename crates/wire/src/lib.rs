@@ -24,7 +24,7 @@ pub mod words;
 
 pub use address::{host_of, is_host, node_address, parse_address, shard_address, split_list, split_shard};
 pub use attribution::{Attribution, Author};
-pub use caller::{Caller, CallerNumber, ProxyChain, ProxyId, Via};
+pub use caller::{Caller, CallerNumber, Nonce, ProxyChain, ProxyId, Via};
 pub use checksum::Framing;
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};

@@ -89,6 +89,7 @@ fn request() -> impl Strategy<Value = Request> {
     (number(), option::of(number()), op).prop_map(|(id, group, op)| Request {
         any_replica: id % 2 == 1,
         caller: CallerNumber::new(id as u16).map(|number| Caller {
+            nonce: if matches!(op, Op::Write { id: Some(_), .. }) { id % 5 } else { 0 }.into(),
             is_first_attempt: id.is_multiple_of(3),
             number: Some(number),
             via: (1..id % 6).fold(Via::DIRECT, |via, n| via.through(ProxyId([n as u8; 4]), n == 2)),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{SessionId, Stamp, WriteId};
+use rightlink_wire::{Nonce, SessionId, Stamp, WriteId};
+use siphasher::sip::SipHasher24;
 
 use super::numbered::Numbered;
 use crate::Time;
@@ -15,6 +16,7 @@ const SET_BACK_MS: u64 = 30_000;
 
 pub struct Session {
     id: SessionId,
+    pub secret: [u8; 16],
     unsettled: Numbered<()>,
     stamp: Stamp,
     stamp_expires: Time,
@@ -24,6 +26,7 @@ impl Session {
     pub fn new(id: SessionId) -> Session {
         Session {
             id,
+            secret: [0; 16],
             unsettled: Numbered::starting_at(1),
             stamp: Stamp::default(),
             stamp_expires: Time::ZERO,
@@ -67,6 +70,12 @@ impl Session {
         if let Some(id) = id {
             id.settled_below = self.unsettled.first().expect("this write is unsettled").0;
         }
+    }
+
+    /// Returns the nonce of the write with this id, which is the same for each attempt.
+    pub fn nonce_of(&self, id: &WriteId) -> Nonce {
+        let words = [id.session.0, id.number].map(u64::to_le_bytes);
+        SipHasher24::new_with_key(&self.secret).hash(words.as_flattened()).into()
     }
 
     /// The write will not be sent again, whatever became of it.

@@ -28,9 +28,9 @@ pub async fn perform(
     let found_bytes = AtomicUsize::new(0);
     let caller = &caller;
     let begin = |operation| {
-        let Asked { op, seen, deadline } = operation::any(operation)?;
+        let Asked { op, seen, deadline, nonce } = operation::any(operation)?;
         let seen = if seen.is_empty() { shared.clone() } else { seen };
-        caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline) })
+        caller.begin(Asked { op, seen, deadline: deadline.or(request.deadline), nonce })
     };
     let end = |result: Result<OperationResult, Failure>| {
         let result = result?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use rightlink_access::{Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
-use rightlink_wire::{Op, Reading, Run, Stamp, Write};
+use rightlink_wire::{Nonce, Op, Reading, Run, Stamp, Write};
 use tonic::Request;
 
 use super::operation::Asked;
@@ -64,7 +64,7 @@ impl Caller {
     /// Begins a lookup, a put or a delete.
     pub fn begin(
         &self,
-        Asked { mut op, seen, deadline }: Asked,
+        Asked { mut op, seen, deadline, nonce }: Asked,
     ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
         // A role that may only add gives its puts a condition, which is not the caller's.
         let needs_deadline = is_unconditional_write(&op);
@@ -76,10 +76,11 @@ impl Caller {
             None if needs_deadline => {
                 return Err(undated("the write has neither a `deadline` nor a condition"));
             }
-            Some(Deadline { not_after, run, is_first_attempt }) => client
-                .with_deadline(Reading { stamp: Stamp(not_after), run: Run(run) })
-                .for_first_attempts(is_first_attempt)
-                .pass_on(op, seen),
+            Some(Deadline { not_after, run, is_first_attempt }) => {
+                let not_after = Reading { stamp: Stamp(not_after), run: Run(run) };
+                client.for_attempt(Some(not_after), is_first_attempt, nonce).pass_on(op, seen)
+            }
+            None if nonce != Nonce::NONE => client.for_attempt(None, false, nonce).pass_on(op, seen),
             None => client.pass_on(op, seen),
         };
         let failure = if deadline.is_some() { Failure::of_dated_write } else { Failure::from };

@@ -1,7 +1,8 @@
 //! Requests for one key, as operations of the store, each with the receipts that it presents.
 
+use bytes::Bytes;
 use rightlink_wire::{
-    Condition, Conditional, Op, Reason, Revision, Seen, SessionId, Stamp, Write, WriteId, words,
+    Condition, Conditional, Nonce, Op, Reason, Revision, Seen, SessionId, Stamp, Write, WriteId, words,
 };
 
 use super::proto::condition::Test;
@@ -15,10 +16,29 @@ pub struct Asked {
     pub op: Op,
     pub seen: Seen,
     pub deadline: Option<proto::Deadline>,
+    pub nonce: Nonce,
+}
+
+impl Asked {
+    fn to_write(
+        write: Write,
+        id: Option<proto::WriteId>,
+        deadline: Option<proto::Deadline>,
+        receipts: &Bytes,
+    ) -> Result<Asked, Failure> {
+        let op = Op::Write { id: id.map(write_id).transpose()?, write };
+        let nonce = id.map_or(Nonce::NONE, |id| id.nonce.into());
+        Ok(Asked { op, seen: receipts::decode(receipts)?, deadline, nonce })
+    }
 }
 
 pub fn get(GetRequest { key, receipts }: GetRequest) -> Result<Asked, Failure> {
-    Ok(Asked { op: Op::Lookup { key }, seen: receipts::decode(&receipts)?, deadline: None })
+    Ok(Asked {
+        op: Op::Lookup { key },
+        seen: receipts::decode(&receipts)?,
+        deadline: None,
+        nonce: Nonce::NONE,
+    })
 }
 
 pub fn put(
@@ -28,21 +48,18 @@ pub fn put(
         true => Write::Conditional(Conditional::new(key, Some(value), None)),
         false => Write::Put { key, value },
     };
-    let op = Op::Write { id: id.map(write_id).transpose()?, write };
-    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
+    Asked::to_write(write, id, deadline, &receipts)
 }
 
 pub fn delete(DeleteRequest { key, id, deadline, receipts }: DeleteRequest) -> Result<Asked, Failure> {
-    let op = Op::Write { id: id.map(write_id).transpose()?, write: Write::Delete { key } };
-    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
+    Asked::to_write(Write::Delete { key }, id, deadline, &receipts)
 }
 
 pub fn put_if(
     PutIfRequest { key, value, id, condition, deadline, receipts }: PutIfRequest,
 ) -> Result<Asked, Failure> {
     let write = Write::Conditional(Conditional::new(key, Some(value), Some(required(condition)?)));
-    let op = Op::Write { id: id.map(write_id).transpose()?, write };
-    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
+    Asked::to_write(write, id, deadline, &receipts)
 }
 
 pub fn delete_if(
@@ -50,8 +67,7 @@ pub fn delete_if(
 ) -> Result<Asked, Failure> {
     let condition = Some(required(condition)?);
     let write = Write::Conditional(Conditional { key, value: None, condition, wants_revision: false });
-    let op = Op::Write { id: id.map(write_id).transpose()?, write };
-    Ok(Asked { op, seen: receipts::decode(&receipts)?, deadline })
+    Asked::to_write(write, id, deadline, &receipts)
 }
 
 /// Reads a condition. One that was left out must not pass for none.
@@ -76,7 +92,7 @@ pub fn any(operation: Operation) -> Result<Asked, Failure> {
 
 /// A field that was left out reads as zero. Writes would then share an id, and be taken for each other's repeats.
 fn write_id(id: proto::WriteId) -> Result<WriteId, Failure> {
-    let proto::WriteId { session, number, stamp, settled_below } = id;
+    let proto::WriteId { session, number, stamp, settled_below, .. } = id;
     if [session, number, stamp].contains(&0) {
         return Err(Failure::invalid(
             "a write's id needs a session, a number and a stamp, none of them zero",

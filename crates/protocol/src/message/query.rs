@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point, Revision, prefetch};
 use rightlink_wire::{
-    Caller, ChangePage, Cost, Explanation, Failure, FailureKind, Forgotten, Op, Outcome, Reason, Receipt,
-    Removals, Seen, Via, Write, WriteId, words,
+    Caller, ChangePage, Cost, Explanation, Failure, FailureKind, Forgotten, Nonce, Op, Outcome, Reason,
+    Receipt, Removals, Seen, Via, Write, WriteId, words,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,8 @@ pub enum Author {
     PartyVia(PartyId, Via),
     /// The same, for a write that has been sent by no other way.
     FirstAttempt(PartyId, Via),
+    /// The same, for any attempt that has a nonce. Needs format 10.
+    WithNonce(PartyId, Via, Nonce),
 }
 
 impl Question {
@@ -73,7 +75,11 @@ impl Origin {
             }
             Origin::Search {
                 machine,
-                party: Author::Party(party) | Author::PartyVia(party, _) | Author::FirstAttempt(party, _),
+                party:
+                    Author::Party(party)
+                    | Author::PartyVia(party, _)
+                    | Author::FirstAttempt(party, _)
+                    | Author::WithNonce(party, ..),
                 ..
             } => Some((machine, party)),
             Origin::Search { .. } => None,
@@ -94,12 +100,23 @@ impl Origin {
         }
     }
 
+    pub fn nonce(&self) -> Nonce {
+        match *self {
+            Origin::Client { caller, .. } => caller.unwrap_or_default().nonce,
+            Origin::Search { party: Author::WithNonce(.., nonce), .. } => nonce,
+            Origin::Search { .. } => Nonce::NONE,
+        }
+    }
+
     /// Returns the way by which the asker's write has come.
     #[inline]
     pub fn via(&self) -> Via {
         match *self {
             Origin::Client { caller, .. } => caller.unwrap_or_default().via,
-            Origin::Search { party: Author::PartyVia(_, via) | Author::FirstAttempt(_, via), .. } => via,
+            Origin::Search {
+                party: Author::PartyVia(_, via) | Author::FirstAttempt(_, via) | Author::WithNonce(_, via, _),
+                ..
+            } => via,
             Origin::Search { .. } => Via::UNKNOWN,
         }
     }

@@ -16,13 +16,15 @@ impl Command<'_> {
     /// Returns what this command adds to the store. No arm is a wildcard, so that a new command cannot be overlooked.
     pub fn growth(&self) -> Growth {
         match self {
-            Command::Logged(write) | Command::Conditional(write) => match write.effect {
-                WriteEffect::Put { .. } | WriteEffect::Fill { .. } => Growth::Records,
-                WriteEffect::Delete { .. } => Growth::Tombstones,
-                WriteEffect::Keep { .. } | WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => {
-                    Growth::Slight
+            Command::Logged(write) | Command::Conditional(write) | Command::Proxied(write, ..) => {
+                match write.effect {
+                    WriteEffect::Put { .. } | WriteEffect::Fill { .. } => Growth::Records,
+                    WriteEffect::Delete { .. } => Growth::Tombstones,
+                    WriteEffect::Keep { .. } | WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => {
+                        Growth::Slight
+                    }
                 }
-            },
+            }
             Command::Write { value: Some(_), .. }
             | Command::PutIfAbsent { value: Some(_), .. }
             | Command::Index(IndexCommand::Store(..))

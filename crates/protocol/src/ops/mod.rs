@@ -32,7 +32,7 @@ use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
 use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
-use crate::state::{Cause, GroupState, Revoked};
+use crate::state::{Cause, GroupState, Revoked, WriteDigest};
 use crate::transfer::Piece;
 use crate::{Format, Index, Limits, Moment};
 
@@ -112,6 +112,9 @@ pub enum Command<'a> {
     RaiseDate(u32, IncarnationDigest),
     /// Notes that records of these keys, with revisions up to this one, are about to expire. It needs format 10.
     Forget(Fences, Revision),
+    /// A write that came through a proxy, whether it is conditional, and the [digest](records::digest) of its request. It needs
+    /// format 10. [`commands`] reads it as [`Command::Logged`].
+    Proxied(#[serde(borrow)] LoggedWrite<'a>, bool, WriteDigest),
 }
 
 #[cfg(test)]
@@ -166,6 +169,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         | Command::PutIfAbsent { .. }
         | Command::Clear { .. }
         | Command::Conditional(_)
+        | Command::Proxied(..)
         | Command::ClearInPlace(..) => apply(logged::normalize(command), at, state, limits),
         Command::Revoked(list) => {
             state.ledger.sessions.revoke(list);

@@ -161,6 +161,11 @@ impl Proxy {
         }
     }
 
+    /// See [`Router::with_secret`].
+    pub fn with_secret(self, secret: [u8; 16]) -> Proxy {
+        Proxy { router: self.router.with_secret(secret), ..self }
+    }
+
     /// Whether the proxy has heard from the cluster lately, and so passes requests on.
     pub fn is_ready(&self, now: Time) -> bool {
         self.revocations.is_fresh(now)
@@ -176,10 +181,10 @@ impl Proxy {
         let Request { id, op, caller, time_left, validity, seen, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
-        let Caller { number, via, is_first_attempt } = caller.unwrap_or_default();
-        let number = number.or(client.party_number());
+        let caller = caller.unwrap_or_default();
+        let number = caller.number.or(client.party_number());
         let party = number.map_or(0, |number| number.get());
-        let caller = Some(Caller { number: number.filter(|_| !op.deletes_range()), via, is_first_attempt });
+        let caller = Some(Caller { number: number.filter(|_| !op.deletes_range()), ..caller });
         let bytes = client::value_bytes(&op);
         if matches!(op, Op::Ping)
             && self.patrons.contains_key(&client)

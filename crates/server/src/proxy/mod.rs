@@ -110,6 +110,8 @@ impl ProxyServer {
     fn start(options: ProxyOptions, listener: TcpListener, io_threads: IoThreads) -> io::Result<ProxyServer> {
         let ProxyOptions { machines, cluster, is_adopted, gather, tls, web, monitor, trial, .. } = options;
         let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).map_err(|error| io::Error::other(error.to_string()))?;
         let naming = Naming::new(listener.local_addr()?, tls.is_some(), trial);
         // Any proxy but a trial has its callers name the cluster, so it passes on a name even if it was given none.
         let is_adopted = (is_adopted || cluster.is_none()) && naming.is_trial();
@@ -135,7 +137,7 @@ impl ProxyServer {
         let epoch = Instant::now();
         Ok(ProxyServer {
             door: Some(door),
-            proxy: Proxy::new(seed, &machines),
+            proxy: Proxy::new(seed, &machines).with_secret(secret),
             clients,
             departed,
             upstream: Upstream::new(&events, binding, guard.cloned(), gather)?,

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_protocol::roster::{ReceiptKey, Applicant, Roster, Settings};
+use rightlink_protocol::roster::{Applicant, ReceiptKey, Roster, Settings};
 use rightlink_protocol::{ClusterId, Format, Limits, Machine, MachineId, Start, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;

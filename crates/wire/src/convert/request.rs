@@ -8,8 +8,8 @@ use rightlink_tree::GroupId;
 use super::op::{op_from_proto, op_to_proto};
 use super::{receipt, shortcut};
 use crate::{
-    Attribution, Author, Caller, CallerNumber, Op, ProxyId, Request, Run, SessionId, Stamp, Validity, Via,
-    WireError, WriteId, frame, proto,
+    Attribution, Author, Caller, CallerNumber, Nonce, Op, ProxyId, Request, Run, SessionId, Stamp, Validity,
+    Via, WireError, WriteId, frame, proto,
 };
 
 impl Request {
@@ -25,12 +25,12 @@ impl Request {
 
     #[inline(never)]
     pub(super) fn encode_generally(&self, out: &mut Vec<u8>) {
+        let Caller { number, via, is_first_attempt, nonce } = self.caller.unwrap_or_default();
         let write_id = match &self.op {
-            Op::Write { id, .. } => id.map(write_id_to_proto),
+            Op::Write { id, .. } => id.map(|id| write_id_to_proto(id, nonce)),
             _ => None,
         };
         let group = self.group.map(|group| group.0);
-        let Caller { number, via, is_first_attempt } = self.caller.unwrap_or_default();
         let wants_revision = match &self.op {
             Op::Write { write, .. } => write.wants_revision(),
             op => matches!(op, Op::Lookup { .. }),
@@ -99,12 +99,13 @@ impl Request {
             recovery,
             op,
         } = frame::read_message(payload)?;
+        let nonce = write_id.map_or(Nonce::NONE, |id| id.nonce.into());
         let op = op.and_then(|op| op_from_proto(op, write_id.map(write_id_from_proto), wants_revision));
         let op = op.ok_or(WireError::UnknownOp { id })?;
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
         let number = u16::try_from(caller).ok().and_then(CallerNumber::new);
         let proxies = proxies.into_iter().map(|proxy| ProxyId(proxy.to_le_bytes())).collect();
-        let caller = Some(Caller { number, via: Via { proxies, is_confined }, is_first_attempt })
+        let caller = Some(Caller { number, via: Via { proxies, is_confined }, is_first_attempt, nonce })
             .filter(|caller| *caller != Caller::default());
         let seen = receipt::seen_from_proto(recovery, &receipts);
         let validity = Validity {
@@ -138,10 +139,15 @@ fn attribution_from_proto(
     })
 }
 
-fn write_id_to_proto(WriteId { session, number, stamp, settled_below }: WriteId) -> proto::WriteId {
-    proto::WriteId { session: session.0, number, stamp: stamp.0, settled_below }
+fn write_id_to_proto(
+    WriteId { session, number, stamp, settled_below }: WriteId,
+    nonce: Nonce,
+) -> proto::WriteId {
+    proto::WriteId { session: session.0, number, stamp: stamp.0, settled_below, nonce: nonce.into() }
 }
 
-fn write_id_from_proto(proto::WriteId { session, number, stamp, settled_below }: proto::WriteId) -> WriteId {
+fn write_id_from_proto(
+    proto::WriteId { session, number, stamp, settled_below, .. }: proto::WriteId,
+) -> WriteId {
     WriteId { session: SessionId(session), number, stamp: Stamp(stamp), settled_below }
 }

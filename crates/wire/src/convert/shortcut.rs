@@ -10,8 +10,8 @@ use rightlink_tree::{GroupId, Rows};
 
 use super::fields::{Reader, Writer, bytes_key, fixed_key, number_key};
 use crate::{
-    Caller, CallerNumber, Op, Outcome, Page, Receipt, Request, Response, Run, Scan, Seen, SessionId, Stamp,
-    Validity, Via, Write, WriteId, frame,
+    Caller, CallerNumber, Nonce, Op, Outcome, Page, Receipt, Request, Response, Run, Scan, Seen, SessionId,
+    Stamp, Validity, Via, Write, WriteId, frame,
 };
 
 // The fields of `rightlink.proto`. A nested message's are named by their numbers where they are used.
@@ -43,7 +43,8 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let mut fields = Reader::new(payload);
     let id = fields.number_or_zero(ID)?;
     let group = fields.optional(GROUP, Reader::small)?.map(GroupId);
-    let write_id = fields.optional(WRITE_ID, |fields| read_write_id(fields.bytes()?))?;
+    let (write_id, nonce) = fields.optional(WRITE_ID, |fields| read_write_id(fields.bytes()?))?.unzip();
+    let nonce = nonce.unwrap_or_default();
     let (kind, body) = (fields.number()?, fields.bytes()?);
     let any_replica = fields.number_or_zero(ANY_REPLICA)? != 0;
     let time_left = fields.optional(TIME_LEFT, Reader::small::<u32>)?.filter(|&millis| millis > 0);
@@ -77,10 +78,11 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         id,
         group,
         any_replica,
-        caller: (caller.is_some() || is_first_attempt).then_some(Caller {
+        caller: (caller.is_some() || is_first_attempt || nonce != Nonce::NONE).then_some(Caller {
             number: caller,
             via: Via::DIRECT,
             is_first_attempt,
+            nonce,
         }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
@@ -90,13 +92,14 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
 }
 
 #[inline(always)]
-fn read_write_id(message: &[u8]) -> Option<WriteId> {
+fn read_write_id(message: &[u8]) -> Option<(WriteId, Nonce)> {
     let mut fields = Reader::new(message);
     let session = SessionId(fields.optional(fixed_key(1), Reader::fixed)?.unwrap_or(0));
     let number = fields.number_or_zero(number_key(2))?;
     let stamp = Stamp(fields.number_or_zero(number_key(3))?);
     let settled_below = fields.number_or_zero(number_key(4))?;
-    fields.end().map(|()| WriteId { session, number, stamp, settled_below })
+    let nonce = fields.optional(fixed_key(5), Reader::fixed)?.unwrap_or(0).into();
+    fields.end().map(|()| (WriteId { session, number, stamp, settled_below }, nonce))
 }
 
 /// Appends the request's frame, and returns whether it has.
@@ -115,7 +118,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
     else {
         return false;
     };
-    let Caller { number: caller, via, is_first_attempt } = caller.unwrap_or_default();
+    let Caller { number: caller, via, is_first_attempt, nonce } = caller.unwrap_or_default();
     if !seen.receipts().is_empty() || via != Via::DIRECT {
         return false;
     }
@@ -139,6 +142,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
                         fields.unless_zero(number_key(2), number);
                         fields.unless_zero(number_key(3), stamp.0);
                         fields.unless_zero(number_key(4), settled_below);
+                        fields.fixed_unless_zero(fixed_key(5), nonce.into());
                     });
                 }
                 fields
@@ -284,6 +288,11 @@ mod tests {
                 group: group.map(|group| GroupId(group as u32)),
                 any_replica,
                 caller: CallerNumber::new(caller as u16).map(|number| Caller {
+                    nonce: if matches!(op, Op::Write { id: Some(_), .. }) {
+                        recovery.into()
+                    } else {
+                        Nonce::NONE
+                    },
                     number: Some(number),
                     via: Via::DIRECT,
                     is_first_attempt: any_replica,

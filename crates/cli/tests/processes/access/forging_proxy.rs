@@ -146,6 +146,7 @@ async fn a_thief_is_known_by_every_way_to_a_leader_and_uses_up_no_id_of_another_
             number: 1,
             stamp: stamp.0,
             settled_below: 1,
+            nonce: 0,
         });
         let web = thief.connect_to_web().await.unwrap();
         let forged = proto::DeleteRequest {

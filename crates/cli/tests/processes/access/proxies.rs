@@ -66,7 +66,8 @@ async fn roles_revocations_and_write_ids_hold_through_a_proxy() {
     assert_eq!(failure(&direct.connect().unwrap().call(&other).unwrap()), Some(FailureKind::Forgotten));
     write(&direct, 2, &keys[1], value_of(&keys[1]));
     write(&scanner, 2, &keys[1], "again".into());
-    let id = Some(proto::WriteId { session: 7, number: 2, stamp: stamp.0.max(1), settled_below: 1 });
+    let id =
+        Some(proto::WriteId { session: 7, number: 2, stamp: stamp.0.max(1), settled_below: 1, nonce: 0 });
     let again =
         proto::PutRequest { key: keys[1].clone(), value: "again".into(), id, deadline, ..Default::default() };
     assert_eq!(web.call("Put", &again).await.unwrap().0, 0);

@@ -218,7 +218,8 @@ async fn one_identity_cannot_use_up_the_write_ids_of_another() {
         assert_eq!(who.connect().unwrap().call(&op).unwrap().outcome, Outcome::Written);
     };
     let grpc = async |who: &Intruder, number, key: &Bytes, value| {
-        let id = Some(proto::WriteId { session: 7, number, stamp: stamp.0.max(1), settled_below: 1 });
+        let id =
+            Some(proto::WriteId { session: 7, number, stamp: stamp.0.max(1), settled_below: 1, nonce: 0 });
         let web = who.connect_to_web().await.unwrap();
         let put = proto::PutRequest {
             key: key.clone(),

@@ -214,7 +214,14 @@ impl<T> Router<T> {
             Purpose::Caller(tag) if writes || !seen.receipts().is_empty() => (self.caller_of)(tag),
             _ => None,
         };
-        if writes {
+        if let Op::Write { id: Some(id), .. } = &op {
+            // Only a proxy's write gets a digest, and only a retry is compared with one. Whoever has passed a write to this router
+            // may also send it by another way, and so must choose its nonce.
+            let needs_nonce =
+                if operation.has_foreign_id { caller.is_none() } else { led.is_none() || may_have_written };
+            if needs_nonce {
+                caller.get_or_insert_default().nonce = self.session.nonce_of(id);
+            }
             // Attempts that were refused do not count.
             let first = operation.written_in.filter(|_| may_have_written).map_or(request, |(first, _)| first);
             operation.written_in = Some((first, request));

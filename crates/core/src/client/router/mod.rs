@@ -100,6 +100,13 @@ impl<T> Router<T> {
         }
     }
 
+    /// Draws its writes' [nonces](rightlink_wire::Nonce) from this secret. Outside a simulation, make it random. It must not follow
+    /// from the seed, of which a proxy sees the session.
+    pub fn with_secret(mut self, secret: [u8; 16]) -> Router<T> {
+        self.session.secret = secret;
+        self
+    }
+
     /// Keeps its receipts together with those of other routers.
     pub fn sharing(self, receipts: SharedReceipts) -> Router<T> {
         Router { receipts, ..self }

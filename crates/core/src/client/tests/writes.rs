@@ -127,6 +127,25 @@ fn only_a_writes_first_attempt_says_that_it_is_the_first() {
 }
 
 #[test]
+fn a_writes_retries_have_one_nonce_and_the_next_write_has_another() {
+    let nonces = |world: &mut World| {
+        world.sent.clear();
+        world.moods.fill(Mood::Fails(FailureKind::Unknown, 1));
+        world.run(put("a"));
+        let writes = world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Write { .. }));
+        Vec::from_iter(writes.map(|sent| u64::from(sent.request.caller.unwrap_or_default().nonce)))
+    };
+    let mut world = World::warm(3);
+    let (first, second) = (nonces(&mut world), nonces(&mut world));
+    assert_eq!(first[0], 0, "an attempt that goes straight to its leader needs none");
+    assert!(
+        first.len() > 2 && first[1] != 0 && first[2..].iter().all(|&nonce| nonce == first[1]),
+        "{first:?}"
+    );
+    assert!(second[1] != 0 && second[1] != first[1]);
+}
+
+#[test]
 fn final_failures_are_not_retried() {
     for kind in [FailureKind::DiskFull, FailureKind::Invalid, FailureKind::Forgotten] {
         let mut world = World::warm(3);

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use rightlink_tree::RowsBuilder;
 use rightlink_wire::{
-    Condition, Conditional, FailureKind, Fill, Op, Outcome, SessionId, Stamp, Via, Write, WriteId,
+    Caller, Condition, Conditional, FailureKind, Fill, Nonce, Op, Outcome, SessionId, Stamp, Via, Write,
+    WriteId,
 };
 
 use super::trio::Trio;
@@ -23,8 +24,14 @@ fn through(proxy: &str) -> Via {
 }
 
 fn send(trio: &mut Trio, via: Via, number: u64, write: Write) -> Outcome {
+    send_with(trio, Nonce::from(number), via, number, write)
+}
+
+/// Sends an even number to the leader, and has an odd one forwarded.
+fn send_with(trio: &mut Trio, nonce: Nonce, via: Via, number: u64, write: Write) -> Outcome {
     let id = Some(WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 });
-    trio.call_via(via, trio.roles()[0], Op::Write { id, write })
+    let to = trio.roles()[number as usize % 2];
+    trio.call_for(Caller { via, nonce, ..Caller::default() }, to, Op::Write { id, write })
 }
 
 /// Returns a cluster, and a write of each kind that would change it.
@@ -73,7 +80,35 @@ fn a_write_whose_id_a_stolen_proxy_has_used_for_another_is_not_confirmed() {
     }
 }
 
-/// A thief who gets every part right sends just what an honest proxy does in the next test.
+#[test]
+fn a_write_that_a_stolen_proxy_has_foreseen_but_for_its_nonce_and_undone_is_not_confirmed() {
+    let (mut trio, mut numbers) = (Trio::new(), 1..);
+    for (guess, nonce) in [(0, 9), (8, 9), (0, 0), (9, 0)].map(|(guess, nonce)| (guess.into(), nonce.into()))
+    {
+        for number in numbers.by_ref().take(2) {
+            assert_eq!(send_with(&mut trio, guess, through("stolen"), number, put("a")), Outcome::Written);
+            send(&mut trio, through("stolen"), 100 + number, Write::Delete { key: key("a") });
+            let retry = send_with(&mut trio, nonce, Via::DIRECT, number, put("a"));
+            assert!(matches!(retry, Outcome::Failed(failure) if failure.kind == FailureKind::Forgotten));
+        }
+    }
+}
+
+#[test]
+fn a_failed_condition_that_leaves_an_honest_proxy_gets_its_first_answer_although_it_now_holds() {
+    let mut trio = Trio::new();
+    let claim = || Write::PutIfAbsent { key: key("a"), value: "mine".into() };
+    for number in [1, 2] {
+        send(&mut trio, Via::DIRECT, 10 + number, put("a"));
+        assert_eq!(send(&mut trio, through("lost"), number, claim()), Outcome::Kept);
+        send(&mut trio, Via::DIRECT, 20 + number, Write::Delete { key: key("a") });
+        assert_eq!(send(&mut trio, Via::DIRECT, number, claim()), Outcome::Kept);
+        let of_another = send_with(&mut trio, 99.into(), Via::DIRECT, number, claim());
+        assert!(matches!(of_another, Outcome::Failed(_)), "a thief's write passes for a failed claim");
+    }
+}
+
+/// Even a thief that has the nonce must get every other part right.
 #[test]
 fn a_write_that_a_stolen_proxy_has_all_but_foreseen_and_undone_is_not_confirmed() {
     let mut trio = Trio::new();
@@ -88,7 +123,8 @@ fn a_write_that_a_stolen_proxy_has_all_but_foreseen_and_undone_is_not_confirmed(
     ];
     for (number, (stamp, write)) in (1..).zip(guesses) {
         let id = Some(WriteId { session: SessionId(7), number, stamp, settled_below: 1 });
-        let stolen = trio.call_via(through("stolen"), trio.roles()[0], Op::Write { id, write });
+        let thief = Caller { via: through("stolen"), nonce: number.into(), ..Caller::default() };
+        let stolen = trio.call_for(thief, trio.roles()[0], Op::Write { id, write });
         assert!(matches!(stolen, Outcome::Written | Outcome::Revised(_)));
         // A second guess is a repeat, and must not count as applied.
         send(&mut trio, through("stolen"), number, put("a"));

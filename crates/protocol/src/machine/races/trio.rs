@@ -364,14 +364,12 @@ impl Trio {
     /// Makes a call that has come by this way.
     #[track_caller]
     pub fn call_via(&mut self, via: Via, to: MachineId, op: Op) -> Outcome {
-        let request = self.send_request(
-            ClientId(1),
-            Some(Caller { via, ..Caller::default() }),
-            to,
-            op,
-            None,
-            Validity::default(),
-        );
+        self.call_for(Caller { via, ..Caller::default() }, to, op)
+    }
+
+    #[track_caller]
+    pub fn call_for(&mut self, caller: Caller, to: MachineId, op: Op) -> Outcome {
+        let request = self.send_request(ClientId(1), Some(caller), to, op, None, Validity::default());
         self.wait(request)
     }
 

@@ -104,7 +104,7 @@ impl Clears {
         } else {
             self.pending += 1;
             let effect = WriteEffect::Clear(fences.into());
-            proposals.push_for(query, |query| logged::command(query, effect));
+            proposals.push_for(query, |query| logged::command(query, effect, state.ledger.format()));
         }
     }
 
@@ -127,8 +127,9 @@ impl Clears {
                 env.answer(query, Answer::lapsed());
             } else if let Some(step) = step {
                 self.pending += 1;
-                proposals
-                    .push_for(query, |query| logged::command(query, WriteEffect::ClearInPlace(step.into())));
+                proposals.push_for(query, |query| {
+                    logged::command(query, WriteEffect::ClearInPlace(step.into()), state.ledger.format())
+                });
             } else {
                 self.places.give_back(query.asker.holder(env.me));
                 env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));

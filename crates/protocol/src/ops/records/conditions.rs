@@ -54,7 +54,7 @@ impl ConditionalWrites {
         if self.waiting.is_empty() {
             return elsewhere;
         }
-        let nodes = &mut state.nodes;
+        let (format, nodes) = (state.ledger.format(), &mut state.nodes);
         let (roster, now) = (env.roster.clone(), env.time_of_day);
         let retention = roster.settings.retention.as_ref();
         self.unapplied.catch_up(proposals);
@@ -105,7 +105,7 @@ impl ConditionalWrites {
                         } else {
                             WriteEffect::Keep { key: write.key() }
                         };
-                        logged::command(query, effect)
+                        logged::command(query, effect, format)
                     });
                     self.unapplied.catch_up(proposals);
                 }

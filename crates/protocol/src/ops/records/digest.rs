@@ -1,18 +1,24 @@
-//! A group's own evidence of what a write did that came through a proxy.
+//! A group's own evidence of which write came through a proxy under an id.
 //!
-//! The records show a write only until its key is written again, which may be before its [retry](super::hearsay) arrives.
-//! So its session keeps a digest of the effect until the client has settled it.
+//! The records show a write only until its key is written again, which may be before its [retry](super::hearsay) arrives. So its
+//! session keeps a digest of the request until the client has settled it. That covers the write's [`Nonce`], which no proxy can
+//! foresee. A retry with the same digest therefore shows that its author had sent this very write, and gets the first outcome.
+//!
+//! A group of format 9 digests the effect of a write that was made, and no nonce. It believes that of any attempt but the first.
 
 use std::borrow::Cow;
 
 use rightlink_tree::Fences;
-use rightlink_wire::Outcome;
+use rightlink_wire::{Nonce, Outcome, Write};
 use ring::digest::{SHA256, digest};
+use serde::Serialize;
 
-use super::logged::{LoggedWrite, Target, WriteEffect};
+use super::logged::{self, LoggedWrite, Target, WriteEffect};
 use crate::base::depots::bound_as_key;
-use crate::codec;
+use crate::message::query::Query;
+use crate::ops::Command;
 use crate::state::{GroupState, Sessions, WriteDigest};
+use crate::{Format, codec};
 
 /// Whether a write that is about to be applied is a new one from a proxy.
 #[inline]
@@ -20,22 +26,39 @@ pub fn is_needed(write: &LoggedWrite<'_>, sessions: &Sessions) -> bool {
     write.attempt.is_proxied() && !sessions.may_have_applied(&write.attempt.id, &whole_key(&write.effect))
 }
 
-/// Remembers what a new write has just done.
+/// Returns the digest that a leader logs with the write in `query`.
+pub fn of_request(query: &Query) -> WriteDigest {
+    let (id, write) = query.write_id().zip(query.ask.write()).expect("only writes with ids are logged");
+    // An add-only proxy's writes are all conditional, so they cannot pass for those of a client that may replace a record.
+    hash(&(query.asker.nonce(), id.stamp, write.condition(), WriteEffect::of(write)))
+}
+
+/// Remembers a new write that has just been applied.
 pub fn note(write: &LoggedWrite<'_>, outcome: &Outcome, state: &mut GroupState) {
-    if let Some(digest) = digest_of(write, outcome) {
-        let format = state.ledger.format();
+    let format = state.ledger.format();
+    if let Some(digest) = if format >= Format::V10 { write.digest } else { of_effect(write, outcome) } {
         state.ledger.sessions.note_digest(&write.attempt, &whole_key(&write.effect), digest, format);
     }
 }
 
-/// Whether the group has applied this very write, with this outcome.
-pub fn is_known(write: &LoggedWrite<'_>, outcome: &Outcome, sessions: &Sessions) -> bool {
-    digest_of(write, outcome)
-        .is_some_and(|digest| sessions.has_digest(&write.attempt.id, &whole_key(&write.effect), digest))
+/// Whether the group has applied the very `write` in `query`, whatever has become of the records since.
+pub fn is_known(query: &Query, write: &Write, outcome: &Outcome, state: &GroupState) -> bool {
+    let format = state.ledger.format();
+    let Command::Logged(write) = logged::normalize(logged::command(query, WriteEffect::of(write), format))
+    else {
+        unreachable!("every write is read as this command")
+    };
+    let digest = match format >= Format::V10 {
+        true => (query.asker.nonce() != Nonce::NONE).then(|| of_request(query)),
+        false => of_effect(&write, outcome).filter(|_| !query.asker.is_first_attempt()),
+    };
+    digest.is_some_and(|digest| {
+        state.ledger.sessions.has_digest(&write.attempt.id, &whole_key(&write.effect), digest)
+    })
 }
 
 /// Returns `None` if the outcome is not that of a write which has had its effect.
-fn digest_of(write: &LoggedWrite<'_>, outcome: &Outcome) -> Option<WriteDigest> {
+fn of_effect(write: &LoggedWrite<'_>, outcome: &Outcome) -> Option<WriteDigest> {
     let effect = match (outcome, write.effect.target()) {
         (Outcome::Written | Outcome::Revised(_), _) => &write.effect,
         // A step has two forms, and may empty only the beginning of its range.
@@ -45,9 +68,11 @@ fn digest_of(write: &LoggedWrite<'_>, outcome: &Outcome) -> Option<WriteDigest> 
         }
         _ => return None,
     };
-    // An add-only proxy's writes are all conditional, so they cannot pass for those of a client that may replace a record.
-    let hash = digest(&SHA256, &codec::encode(&(write.attempt.id.stamp, write.is_conditional, effect)));
-    hash.as_ref().first_chunk().copied().map(WriteDigest)
+    Some(hash(&(write.attempt.id.stamp, write.is_conditional, effect)))
+}
+
+fn hash(parts: &impl Serialize) -> WriteDigest {
+    WriteDigest(*digest(&SHA256, &codec::encode(parts)).as_ref().first_chunk().expect("it has 32 bytes"))
 }
 
 /// Returns the key by which the write's id is kept.

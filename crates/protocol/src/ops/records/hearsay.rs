@@ -3,19 +3,16 @@
 //! A proxy passes ids on as they come, so a stolen one can use up a client's next ids for writes of its own. If such an id then
 //! arrives by another way, the group cannot tell that from an honest retry, and must not apply the write (Rule 8). But it need not
 //! believe the proxy either. The leader confirms the write only if the group has its [digest], or the records are as it would
-//! have left them. Otherwise it says that its outcome is unknown. A digest does not do for a write that its author is sending for
-//! the first time, since only a thief can have made that earlier.
+//! have left them. Otherwise it says that its outcome is unknown.
 
 use std::time::Duration;
 
 use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Reason, Scan, Write, words};
 
 use super::digest;
-use super::logged::{self, WriteEffect};
 use super::read::{Miss, Reader};
 use crate::env::Env;
 use crate::message::query::{Ask, Query};
-use crate::ops::Command;
 use crate::state::GroupState;
 
 /// How long a retry waits for its leaf to be read, and how many may wait.
@@ -38,7 +35,7 @@ impl Hearsay {
             let Ask::Op(Op::Write { write, .. }) = &query.ask else { unreachable!("only writes have ids") };
             let is_true = if has_stray_cursor(write, &outcome) {
                 Ok(false)
-            } else if !query.asker.is_first_attempt() && was_applied(&query, write, &outcome, state) {
+            } else if digest::is_known(&query, write, &outcome, state) {
                 Ok(true)
             } else {
                 is_borne_out(write, &outcome, &mut Reader::of(state, env))
@@ -77,12 +74,6 @@ fn has_stray_cursor(write: &Write, outcome: &Outcome) -> bool {
         return false;
     };
     cursor <= from || to.as_ref().is_some_and(|to| cursor > to)
-}
-
-/// Whether the group remembers that it has applied the `write` in `query`, whatever has become of the records since.
-fn was_applied(query: &Query, write: &Write, outcome: &Outcome, state: &GroupState) -> bool {
-    let command = logged::normalize(logged::command(query, WriteEffect::of(write)));
-    matches!(command, Command::Logged(write) if digest::is_known(&write, outcome, &state.ledger.sessions))
 }
 
 /// Whether the records are as they would be just after the write had ended with this outcome.

@@ -14,8 +14,8 @@ use super::{clear, digest, fill, write};
 use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
-use crate::state::{Attempt, Ending, GroupState, Verdict};
-use crate::{Index, Limits, Moment};
+use crate::state::{Attempt, Ending, GroupState, Verdict, WriteDigest};
+use crate::{Format, Index, Limits, Moment};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LoggedWrite<'a> {
@@ -25,6 +25,9 @@ pub struct LoggedWrite<'a> {
     /// The effect rests on a condition. Unless this entry is committed, a retry may have been told that the condition failed.
     #[serde(skip)]
     pub is_conditional: bool,
+    /// Only a write that was logged as [`Command::Proxied`] has one.
+    #[serde(skip)]
+    pub digest: Option<WriteDigest>,
 }
 
 /// What a write does, unless it is a retry.
@@ -63,14 +66,20 @@ pub fn attempt_of(query: &Query) -> Attempt {
     Attempt { id, via: Some(query.asker.via()), wants_revision }
 }
 
-/// Returns the command that gives the write in `query` this effect.
+/// Returns the command with which a group of this format gives the write in `query` this effect.
 #[inline]
-pub fn command<'a>(query: &Query, effect: WriteEffect<'a>) -> Command<'a> {
+pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
     // The author of a fill that fails only sends its rows another way.
     let is_conditional = !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Fill { .. })
         && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.condition().is_some());
-    let write = LoggedWrite { attempt: attempt_of(query), effect, is_conditional };
-    if is_conditional { Command::Conditional(write) } else { Command::Logged(write) }
+    let write = LoggedWrite { attempt: attempt_of(query), effect, is_conditional, digest: None };
+    if write.attempt.is_proxied() && format >= Format::V10 {
+        Command::Proxied(write, is_conditional, digest::of_request(query))
+    } else if is_conditional {
+        Command::Conditional(write)
+    } else {
+        Command::Logged(write)
+    }
 }
 
 /// Turns any write into the [`Command::Logged`] that has the same effect, and leaves any other command as it is.
@@ -79,6 +88,9 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
     let is_conditional = matches!(command, Command::PutIfAbsent { value: Some(_), .. });
     let (id, effect) = match command {
         Command::Conditional(write) => return Command::Logged(LoggedWrite { is_conditional: true, ..write }),
+        Command::Proxied(write, is_conditional, digest) => {
+            return Command::Logged(LoggedWrite { is_conditional, digest: Some(digest), ..write });
+        }
         Command::Write { id, key, value: Some(value) }
         | Command::PutIfAbsent { id, key, value: Some(value) } => (id, WriteEffect::Put { key, value }),
         Command::Write { id, key, value: None } => (id, WriteEffect::Delete { key }),
@@ -87,7 +99,7 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
         Command::ClearInPlace(id, step) => (id, WriteEffect::ClearInPlace(step.into())),
         other => return other,
     };
-    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect, is_conditional })
+    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect, is_conditional, digest: None })
 }
 
 impl LoggedWrite<'_> {

@@ -117,7 +117,12 @@ mod tests {
 
     fn write(number: u64, effect: WriteEffect<'_>) -> Command<'_> {
         let id = WriteId { session: SessionId(1), number, stamp: Stamp(1), settled_below: 0 };
-        Command::Logged(LoggedWrite { attempt: Attempt::direct(id), effect, is_conditional: false })
+        Command::Logged(LoggedWrite {
+            attempt: Attempt::direct(id),
+            effect,
+            is_conditional: false,
+            digest: None,
+        })
     }
 
     #[test]

@@ -160,7 +160,9 @@ impl ReceiptCheck {
         if is_cleared {
             self.cleared_at.get_or_insert(env.now);
         }
-        let is_proven = |&&voter: &&_| core.mates.live(voter, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven);
+        let is_proven = |&&voter: &&_| {
+            core.mates.live(voter, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven)
+        };
         let is_needed = core.consensus.membership().voters.iter().filter(is_proven).count() < 2;
         let may_be_image = self.may_be_vouched_for && !self.is_vouched && !env.health.trusts_watermark;
         // The restart check has already asked half of all machines about the roster's group.

@@ -95,7 +95,9 @@ impl Leader {
         if write.condition().is_some() {
             self.conditional_writes.push(query, env)
         } else if !matches!(write, Write::Clear { .. }) {
-            self.proposals.push_for(query, |query| logged::command(query, WriteEffect::of(write_of(query))))
+            self.proposals.push_for(query, |query| {
+                logged::command(query, WriteEffect::of(write_of(query)), core.state.ledger.format())
+            })
         } else if self.clears.has_room_for(&query, env) {
             self.clears.push(query, &core.state, &mut self.proposals, env)
         } else {

@@ -117,6 +117,7 @@ impl Undecided {
             | Command::Adopt(_)
             | Command::Resume(_)
             | Command::EmptyLeaving(_)
+            | Command::Proxied(..)
             | Command::Conditional(_)
             | Command::Revert(_) => self.ranges.push(Fences::all()),
         }
