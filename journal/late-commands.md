@@ -66,3 +66,21 @@ so the test demands a refusal there, and an unknown outcome at one that gives a 
 ## Promises rewritten
 
 D6 ended "A deadline cancels nothing else." Before that it now says "A write that is in no log by its `not_after` is never applied."
+
+## A command that is killed
+
+D107 said that no write lands after its command has exited, while the guide excepted a command that was killed. We looked for a way to make the stronger one true.
+
+**It cannot hold for every later writer.** Take a write that the network holds up, and a later write of the same key that is confirmed meanwhile. In one run the first command was killed in between, and in the other it still waits. The cluster has heard the same in both.
+To refuse the write in the first run, it must refuse it in the second. A live command could send it again, but would then never finish on a key or a range that is written more often than once in a round trip. Deleting a busy depot is such a case.
+
+| Option | Verdict |
+|---|---|
+| Refuse a command's write if its keys have changed since it was sent | Not built, for that reason. It would also make every `put` read its leaf, and so fail on a damaged one |
+| A second process that outlives the command | Not built. The caller waits for the one that it has killed |
+| Have a write hold only while its connection is open | The close travels behind the write that is held up |
+| **A note on the command's computer, which the next command heeds** | Chosen. A script that kills a command and tries again is the usual case |
+
+A command notes until when its writes may land, in a locked file beside the marks (`cli/src/killed.rs`). `put`, `delete`, `expire`, `import` and `restore` first wait out any such file of their cluster that nobody holds. Commands that only read do not wait.
+Commands also wait out SIGUSR1, SIGUSR2, SIGALRM and SIGXCPU now, as they did four other signals. D107 and the guide both say what is left: after a crash or SIGKILL, other writers must wait for the timeout.
+`a_command_waits_out_the_writes_of_one_that_was_killed_before_it` is the test.

@@ -3,12 +3,12 @@
 use std::sync::Mutex;
 
 use rightlink_client::under_way;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
+use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::{emulate_default_handler, exit};
 
 use crate::failure::Exit;
-use crate::output;
+use crate::{killed, output};
 
 /// The thread that has locked this decides how the process ends.
 static ENDING: Mutex<()> = Mutex::new(());
@@ -20,16 +20,19 @@ pub fn catch_signals() {
     if std::process::id() == 1 {
         return;
     }
-    let fatal = [SIGHUP, SIGINT, SIGQUIT, SIGTERM].into_iter().filter(|&signal| !is_ignored(signal));
+    let fatal = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU]
+        .into_iter()
+        .filter(|&signal| !is_ignored(signal));
     let mut signals = Signals::new(fatal).expect("these signals can be caught");
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let _ending = ENDING.lock();
         if !under_way::halt() {
+            killed::withdraw_note();
             _ = emulate_default_handler(signal);
         }
         output::note("Interrupted. Waiting until what was sent is answered or its timeout has passed.");
-        under_way::wait_out();
+        wait_out();
         output::note(
             "outcome unknown: the command was interrupted.\nThe change may have been made. Read it back or make it again.",
         );
@@ -50,5 +53,10 @@ fn is_ignored(signal: libc::c_int) -> bool {
 /// Returns once the process may exit.
 pub fn prepare() {
     std::mem::forget(ENDING.lock());
+    wait_out();
+}
+
+fn wait_out() {
     under_way::wait_out();
+    killed::withdraw_note();
 }

@@ -12,6 +12,7 @@ mod erase;
 mod failure;
 mod files;
 mod founding;
+mod killed;
 mod memory;
 mod notation;
 mod output;
@@ -80,6 +81,13 @@ fn run() -> failure::Result {
     files::make_room();
     if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_)) {
         ending::catch_signals();
+    }
+    if matches!(
+        command,
+        Command::Put(_) | Command::Delete(_) | Command::Expire(_) | Command::Import(_) | Command::Restore(_)
+    ) {
+        killed::wait_out(&target);
+        rightlink_client::under_way::tell_of_writes(killed::note_write);
     }
     command.run(&target)
 }

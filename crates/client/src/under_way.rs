@@ -2,8 +2,10 @@
 //! effect after the next command's.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Condvar, Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
+
+use crate::ClusterId;
 
 struct Changes {
     unanswered: usize,
@@ -17,6 +19,7 @@ static CHANGES: Mutex<Changes> = Mutex::new(Changes { unanswered: 0, all_lapse_b
 static ALL_ANSWERED: Condvar = Condvar::new();
 static HAS_SENT: AtomicBool = AtomicBool::new(false);
 static IS_HALTED: AtomicBool = AtomicBool::new(false);
+static LISTENER: OnceLock<fn(ClusterId, Instant)> = OnceLock::new();
 
 fn changes() -> MutexGuard<'static, Changes> {
     CHANGES.lock().expect("nothing panics under this lock")
@@ -64,6 +67,20 @@ pub(crate) fn clear_for_sending() -> bool {
         HAS_SENT.store(true, Ordering::SeqCst);
     }
     !is_halted()
+}
+
+/// Has `listener` told, before each attempt of a write leaves, of its cluster and of a time by which it will have lapsed.
+pub fn tell_of_writes(listener: fn(ClusterId, Instant)) {
+    _ = LISTENER.set(listener);
+}
+
+#[inline]
+pub(crate) fn announce_write(describe: impl FnOnce() -> Option<(ClusterId, Instant)>) {
+    if let Some(listener) = LISTENER.get()
+        && let Some((cluster, lapses_at)) = describe()
+    {
+        listener(cluster, lapses_at);
+    }
 }
 
 /// Lets no further change be sent, and returns whether an earlier one may still begin.

@@ -85,7 +85,7 @@ async fn a_deadline_from_before_a_restart_of_all_nodes_has_lapsed() {
 /// Starts a command by way of `env`, with an option that sets the actions of its signals. The tests may have inherited any.
 fn spawn_with(option: &str, command: &Command) -> Child {
     let mut env = Command::new("env");
-    env.arg(format!("{option}=HUP,INT,QUIT,TERM")).arg(command.get_program()).args(command.get_args());
+    env.arg(format!("{option}=HUP,INT,QUIT,TERM,ALRM")).arg(command.get_program()).args(command.get_args());
     env.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
     env.stderr(Stdio::null()).spawn().unwrap()
 }
@@ -99,6 +99,7 @@ fn a_command_that_is_interrupted_waits_out_its_change() {
         ("set retention 1h --depots 17 --yes", Signal::TERM),
         ("delete --from 17 --to 18 --yes", Signal::HUP),
         ("delete k", Signal::QUIT),
+        ("delete k", Signal::ALARM),
     ] {
         let (relay, delayed) = start_delaying(&machine);
         let words = format!("{words} --timeout 5s --cluster {relay}");
@@ -159,6 +160,39 @@ fn a_command_that_was_killed_does_not_undo_the_next() {
             "{first}: {outcome:?}"
         );
     }
+}
+
+#[test]
+fn a_command_waits_out_the_writes_of_one_that_was_killed_before_it() {
+    let (cluster, other) = (Cluster::up(1, ""), Cluster::up(1, ""));
+    let (machine, lines) = (cluster.local.address(0), cluster.dir().join("lines"));
+    std::fs::write(&lines, "17,1,P,given up\n").unwrap();
+    let import = format!("import {}", lines.display());
+    for first in ["put 17/1/P given-up", "delete --from 17 --to 18 --yes", &import] {
+        let (relay, delayed) = start_delaying(&machine);
+        let words = format!("{first} --timeout 3s --cluster {relay}");
+        let mut command = cluster.command(&words).stderr(Stdio::null()).spawn().unwrap();
+        let late = delayed.recv_timeout(PATIENCE);
+        command.kill().and_then(|()| command.wait()).unwrap();
+        assert_eq!(other.run("put 17/1/P elsewhere").stderr, "");
+        cluster.run("put 17/1/P confirmed").succeeds();
+        let outcome = RawConnection::open(&machine).deliver(&late.unwrap()).outcome;
+        assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{first}: {outcome:?}");
+        assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "confirmed");
+    }
+}
+
+#[test]
+fn a_command_does_not_wait_for_one_that_runs_or_has_ended_by_itself() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put k first").succeeds();
+    let (relay, delayed) = start_delaying(&cluster.local.address(0));
+    let mut running =
+        cluster.command(&format!("put k slow --cluster {relay}")).stderr(Stdio::null()).spawn().unwrap();
+    let has_sent = delayed.recv_timeout(PATIENCE).is_ok();
+    let said = cluster.run("put k second").stderr;
+    running.kill().and_then(|()| running.wait()).unwrap();
+    assert!(has_sent && said.is_empty(), "{said}");
 }
 
 /// A machine outside the roster's group hears of no election there, and nothing that it refers comes back to it.

@@ -234,7 +234,10 @@ impl<T> Router<T> {
         let deadline = match relayed {
             _ if !writes => None,
             Some(given) => Some(self.clocks.restate(now, given, (peer, group))),
-            None => self.clocks.deadline(now, operation.deadline, (peer, group)),
+            None => {
+                self.writes_lapse_by = self.writes_lapse_by.max(operation.deadline);
+                self.clocks.deadline(now, operation.deadline, (peer, group))
+            }
         };
         let attribution = match &operation.purpose {
             Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),

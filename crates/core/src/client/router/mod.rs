@@ -50,6 +50,7 @@ pub struct Router<T> {
     heard_at: Time,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
+    writes_lapse_by: Time,
     pub(super) last_request: u64,
     rng: Rng,
     pub(super) effects: Vec<Effect<T>>,
@@ -88,6 +89,7 @@ impl<T> Router<T> {
             at_work: Time::ZERO,
             heard_at: Time::ZERO,
             fetching_stamp_until: Time::ZERO,
+            writes_lapse_by: Time::ZERO,
             last_request: 0,
             rng,
             effects: Vec::new(),
@@ -168,6 +170,11 @@ impl<T> Router<T> {
     /// Returns when any machine last answered anything.
     pub fn heard_at(&self) -> Time {
         self.heard_at
+    }
+
+    /// Returns the latest deadline that it has given any attempt of its own writes.
+    pub fn writes_lapse_by(&self) -> Time {
+        self.writes_lapse_by
     }
 
     /// The stamp for a new write, if any came in the last minute.
