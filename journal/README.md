@@ -178,7 +178,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [2](bug-02-log-that-does-not-fit.md) | A store that went back applied entries that were never committed | fixed |
 | [3](bug-03-forked-history.md) | A replica with another history kept its wrong leaves, and led | fixed |
 | [4](bug-04-old-disk-and-late-mount.md) | An old disk and a late mount outvoted the intact disk | fixed |
-| [5](bug-05-restored-image.md) | A machine that was restored with its watermark was believed | partly fixed |
+| [5](bug-05-restored-image.md) | A machine that was restored with its watermark was believed | fixed, and the rest is in the fault model |
 | [6](bug-06-two-copies.md) | Two members ran on other disks, and the originals returned | fixed |
 | [7](bug-07-lone-copy.md) | A copy from a cluster of one served and took writes | fixed |
 | [8](bug-08-watermark-missed-a-start.md) | A watermark that missed one start vouched for an old disk | fixed |
@@ -354,7 +354,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
 | [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
 | [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
-| [5](bug-05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | partly fixed |
+| [5](bug-05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | fixed in format 10 |
 | [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | fixed in format 9 |
 | [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
 | [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |

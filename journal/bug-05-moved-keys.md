@@ -1,4 +1,4 @@
-# Bug 5: a client that saw a write was served the older value once the key had moved (open in part)
+# Bug 5: a client that saw a write was served the older value once the key had moved
 
 **Found by** a review of the limits that the manual admitted.
 
@@ -45,3 +45,14 @@ A receipt of format 9 has 32 bits of the history's hash, so one lost receipt in 
 `a_receipt_follows_a_range_whose_route_has_been_evicted` and `test_a_groups_receipt_is_presented_for_its_former_keys_however_many_others_have_answered`.
 `receipts-dead-group-has-lost-a-whole-term` was expected to fail until there were dates, and `receipts-dead-group-has-had-a-later-term` is the harmless run.
 Each client has a test that `a_read_presents_the_receipts_of_any_number_of_former_groups_once_for_each_date`.
+
+## A write names its date
+
+A write that has no room for all its receipts now says up to which date the others have been accepted (`Seen::checked_before`). A group with a later date refuses it, and the client has them checked by a read of the write's first row, and then sends it again. So that costs round trips once for each date, as reads do.
+
+The plan above missed that the serving group's own receipt may be among those left out. That group's date rose only before a handoff, so it could have gone back with no later date. A leader now also raises it before the first write that names one. Idle groups still log nothing after a power cut.
+
+A proxy sends the lower of its own date and its caller's, and hands the refusal back if that was the caller's. We considered a pseudo-receipt of no group, which would have passed through earlier proxies unchanged. But it would take one of the sixteen places, and the rule needs format 10 anyway.
+
+The former known case is now `a_write_is_not_made_before_the_receipts_of_any_number_of_former_groups_are_checked_once_for_each_date`, and `races/unshown_receipts.rs` has the leader's half. No test runs the two together on a cluster of that many groups.
+The last two cases under "What is left" remain among [the limits of receipts](../docs/design/identity.md#receipts).

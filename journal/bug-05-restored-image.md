@@ -1,6 +1,6 @@
 # Bug 5: a machine that was restored with its watermark was believed
 
-Status: partly fixed. The cases below that involve a token [ended when tokens were deleted](two-proofs.md).
+Status: fixed as far as any protocol can be. [The last section](#waiting-for-witnesses) has the last change. The cases below that involve a token [ended when tokens were deleted](two-proofs.md).
 
 [Receipts](receipts.md) now detect most of what is left.
 
@@ -146,3 +146,19 @@ That reader's verdict on each case that is left:
 - The four tests of a token that is read after a pause hold back the `Deposit` that repeats the nonce. The first one, which has none, would be refused even by a holder that kept its nonce.
   An independent reader found them as strict: their faults, waits and assertion are the same, and all four read the old value if the holder keeps its nonce through a pause. That reader's test of copies delivers the first `Deposit` too.
 - The tests on real processes that restore an image now write over the watermark, so that it is still believed ([the list](replaced-tests.md#images-and-machines-without-a-watermark-bugs-5-and-17)).
+
+## Waiting for witnesses
+
+A replica without a mark waited one second for its witnesses. After a power cut, machines boot minutes apart, so two images could serve without a write that three other machines had on disk.
+
+| Option | Verdict |
+|---|---|
+| Confirm a write only once a witness has it | Not built. It adds a round trip to every write, makes groups depend on outsiders, and saves no data |
+| Wait for two witnesses or a `vouch`, without end | Not built. A group that has all its members must not depend for good on other machines |
+| **The same, for a minute at most** | Chosen. `status` says what the group waits for, and prints the `vouch` |
+
+The first form made every rebooted replica wait unless a majority was proven. Two scripts showed that this was too wide. A newcomer waited beside two members that had never stopped, because a move had given the group four voters. And the roster's group waited for its only witness, although the restart check had asked half of all machines.
+So the long wait is only for a disk that may be an image, in a group of the tree that has fewer than two other proven voters.
+
+The cost falls on a site that loses power and comes back with machines missing. In a cluster of four or five, one missing machine delays the groups that it is not in by a minute. From six on, it takes two of a group's three witnesses.
+`receipts-witnesses-that-boot-later` reads the older value with the planted bug `WitnessesHaveOneSecond`, and `receipts-witnesses-that-stay-away` shows both ends of the wait. Two scripts in which a group serves without its witnesses now let that minute pass first.

@@ -35,6 +35,8 @@ pub enum Reason {
     EntriesUnread,
     /// An operator's request was overtaken by another, or by an election.
     Overtaken,
+    /// The write has left out receipts that its client must first have checked. See [`Seen`](crate::Seen).
+    Unchecked,
 }
 
 impl Reason {

@@ -69,6 +69,10 @@ impl Receipt {
 pub struct Seen {
     /// The highest [`Receipt::recovery`] that the client has been told.
     pub recovery: u16,
+    /// For a write whose client has more receipts than fit: no rollback before this [date](Receipt::date) has lost those that it
+    /// has left out. A group of this date or a later one refuses the write. Zero says that none was left out.
+    #[serde(skip)]
+    pub checked_before: u32,
     /// Most requests have none, and are moved from queue to queue, so this is one word.
     receipts: Option<Arc<Vec<Receipt>>>,
 }
@@ -81,7 +85,7 @@ impl Seen {
 
     #[inline]
     pub fn new(recovery: u16, receipts: Vec<Receipt>) -> Seen {
-        Seen { recovery, receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)) }
+        Seen { recovery, checked_before: 0, receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)) }
     }
 
     #[inline]
@@ -92,6 +96,6 @@ impl Seen {
     /// Whether there is nothing to check.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.recovery == 0 && self.receipts.is_none()
+        self.recovery == 0 && self.checked_before == 0 && self.receipts.is_none()
     }
 }

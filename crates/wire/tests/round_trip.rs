@@ -95,7 +95,11 @@ fn request() -> impl Strategy<Value = Request> {
             via: (1..id % 6).fold(Via::DIRECT, |via, n| via.through(ProxyId([n as u8; 4]), n == 2)),
         }),
         time_left: (id % 3 > 0).then(|| std::time::Duration::from_millis(1 + id % 5000)),
-        seen: Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect()),
+        seen: {
+            let mut seen = Seen::new(id as u16 % 3, (0..id % 4).map(|n| receipt(id ^ n)).collect());
+            seen.checked_before = id as u32 % 7 / 5;
+            seen
+        },
         validity: rightlink_wire::Validity {
             attribution: (id % 5 == 1).then(|| {
                 Box::new(rightlink_wire::Attribution {
@@ -143,6 +147,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Reason::OverAllowance,
         Reason::Shed,
         Reason::StaleCursor,
+        Reason::Unchecked,
         Reason::EntriesUnread,
         Reason::Overtaken,
     ]);

@@ -172,6 +172,8 @@ pub struct Operation<T> {
     pub is_scout: bool,
     /// The groups that have answered it without being shown the client's receipts. Later attempts present those.
     pub doubted: Box<[GroupId]>,
+    /// It is a write that was refused for receipts that it had no room for. A read presents those before it is sent again.
+    pub must_read_first: bool,
     /// Sent and not yet answered, oldest first.
     pub open: SmallVec<[Attempt; 1]>,
     /// Some attempt may have been applied, and no answer can now say otherwise.
@@ -205,6 +207,7 @@ impl<T> Operation<T> {
             leader: None,
             is_scout: false,
             doubted: Box::default(),
+            must_read_first: false,
             open: SmallVec::new(),
             uncertain: false,
             setbacks: None,
@@ -367,6 +370,11 @@ impl<T> Operation<T> {
         }
     }
 
+    /// Makes no further attempt.
+    pub fn give_up(&mut self) {
+        self.setbacks.get_or_insert_default().hopeless = true;
+    }
+
     /// Makes no further attempt, if the range has just been called unavailable.
     pub fn accept_outage(&mut self) {
         if let Some(setbacks) = &mut self.setbacks {
@@ -468,7 +476,7 @@ impl<T> Operation<T> {
     /// Notes that a `Locate` on this write's behalf has succeeded, so that the write itself may follow.
     pub fn handle_located(&mut self) {
         self.release();
-        self.is_hedging = false;
+        (self.is_hedging, self.must_read_first) = (false, false);
         if let Some(setbacks) = &mut self.setbacks {
             setbacks.is_contradicted = true;
         }

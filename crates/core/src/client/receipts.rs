@@ -14,6 +14,8 @@
 //! group, one range encloses all such keys that it has served, and it counts as a former group of everything in that range.
 //! A request has room for only some of those. So a read is made again until each of them has been accepted with an answer
 //! whose [date](Receipt::date) is no earlier than its own. Once such keys have a route, their former groups take turns.
+//! A write cannot be made again, so it names the date up to which the others have been accepted. A later group refuses it, and
+//! it is then preceded by such a read.
 
 use std::cmp::Reverse;
 use std::fmt;
@@ -183,6 +185,28 @@ impl Receipts {
         due.iter().take(MAX_FORMERS).map(|held| held.latest.group).collect()
     }
 
+    /// Returns [`Seen::checked_before`] for a write of these keys that has room for no more than is `presented`. `group` is that
+    /// of its route.
+    pub fn check_left_out(
+        &mut self,
+        now: Time,
+        keys: &Fences,
+        group: Option<GroupId>,
+        presented: &Seen,
+        source: Source,
+    ) -> u32 {
+        if let Some(formers) = group.and_then(|group| self.formers.get(&group)) {
+            let (listed, keys) = (formers.groups.clone(), formers.keys.clone());
+            listed.into_iter().for_each(|former| self.note_unrouted(former, &keys));
+        }
+        let left_out = self.groups.values().filter(|held| {
+            Some(held.latest.group) != group
+                && held.is_due_for(keys, now, source)
+                && !held.is_among(presented)
+        });
+        left_out.map(|held| held.checked_through.saturating_add(1)).min().unwrap_or(0)
+    }
+
     /// Notes that an answer about these keys has accepted what was `presented`. Says whether they may have come from the
     /// rollback of another group, for whose receipts the request had no room.
     pub fn settle_unrouted(
@@ -193,14 +217,11 @@ impl Receipts {
         keys: &Fences,
         source: Source,
     ) -> bool {
-        let is_presented = |held: &Receipt| {
-            presented.receipts().iter().any(|other| (other.group, other.hash) == (held.group, held.hash))
-        };
         let is_behind =
             |held: &&mut Held| held.checked_through < receipt.date() && held.latest.group != receipt.group;
         let mut are_any_left = false;
         for held in self.groups.values_mut().filter(is_behind) {
-            if held.receipts().all(is_presented) {
+            if held.is_among(presented) {
                 held.checked_through = receipt.date();
             } else {
                 are_any_left |= held.is_due_for(keys, now, source);
@@ -337,6 +358,13 @@ fn widen(all: &mut Fences, keys: &Fences) {
 impl Held {
     fn receipts(&self) -> impl Iterator<Item = &Receipt> {
         self.unchecked.iter().chain([&self.latest])
+    }
+
+    fn is_among(&self, presented: &Seen) -> bool {
+        let is_presented = |held: &Receipt| {
+            presented.receipts().iter().any(|other| (other.group, other.hash) == (held.group, held.hash))
+        };
+        self.receipts().all(is_presented)
     }
 
     fn is_due_for(&self, keys: &Fences, now: Time, source: Source) -> bool {

@@ -157,6 +157,8 @@ pub enum Ask {
     CheckReceipt(Receipt),
     /// See [`AdminRequest::RaiseRevisions`](crate::admin::AdminRequest::RaiseRevisions).
     RaiseRevisions(Key, Revision),
+    /// The same as `Presenting`, with [`Seen::checked_before`]. It needs format 10.
+    PresentingSome(Box<(Op, Seen)>, u32),
 }
 
 /// A [`Point`] that owns its key.
@@ -243,8 +245,11 @@ pub struct InternalQueryId(pub u64);
 
 impl Ask {
     /// Returns the form in which it travels to another machine, together with what its client has presented.
-    pub fn pack(self, seen: &Seen) -> Ask {
+    pub fn pack(self, seen: &Seen, format: Format) -> Ask {
         match self {
+            Ask::Op(op) if seen.checked_before != 0 && format >= Format::V10 => {
+                Ask::PresentingSome(Box::new((op, seen.clone())), seen.checked_before)
+            }
             Ask::Op(op) if !seen.is_empty() => Ask::Presenting(Box::new((op, seen.clone()))),
             ask => ask,
         }
@@ -254,6 +259,10 @@ impl Ask {
     pub fn unpack(self) -> (Ask, Seen) {
         match self {
             Ask::Presenting(packed) => (Ask::Op(packed.0), packed.1),
+            Ask::PresentingSome(mut packed, checked_before) => {
+                packed.1.checked_before = checked_before;
+                (Ask::Op(packed.0), packed.1)
+            }
             Ask::CheckReceipt(receipt) => (self, Seen::new(0, vec![receipt])),
             ask => (ask, Seen::default()),
         }
@@ -264,7 +273,7 @@ impl Ask {
     fn op(&self) -> Option<&Op> {
         match self {
             Ask::Op(op) => Some(op),
-            Ask::Presenting(packed) => Some(&packed.0),
+            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) => Some(&packed.0),
             _ => None,
         }
     }
@@ -301,7 +310,9 @@ impl Ask {
     pub fn place(&self) -> Option<(Level, Point<'_>)> {
         match self {
             Ask::Op(op) => Some((Level::LEAF, op.point()?)),
-            Ask::Presenting(packed) => Some((Level::LEAF, packed.0.point()?)),
+            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) => {
+                Some((Level::LEAF, packed.0.point()?))
+            }
             Ask::Descend(level, aim) => Some((*level, aim.point())),
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
@@ -338,8 +349,14 @@ impl Ask {
     /// Whether it may change something.
     pub fn is_change(&self) -> bool {
         self.is_write()
-            || !(matches!(self, Ask::Op(_) | Ask::Presenting(_) | Ask::Descend(..) | Ask::CheckReceipt(_))
-                || self.listing().is_some())
+            || !(matches!(
+                self,
+                Ask::Op(_)
+                    | Ask::Presenting(_)
+                    | Ask::PresentingSome(..)
+                    | Ask::Descend(..)
+                    | Ask::CheckReceipt(_)
+            ) || self.listing().is_some())
     }
 
     /// Whether it is a client's write, or a step of a recovery that is logged.

@@ -55,6 +55,7 @@ impl Request {
                 write_id,
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
+                checked_before: self.seen.checked_before,
                 op,
             },
         );
@@ -97,6 +98,7 @@ impl Request {
             write_id,
             receipts,
             recovery,
+            checked_before,
             op,
         } = frame::read_message(payload)?;
         let nonce = write_id.map_or(Nonce::NONE, |id| id.nonce.into());
@@ -107,7 +109,8 @@ impl Request {
         let proxies = proxies.into_iter().map(|proxy| ProxyId(proxy.to_le_bytes())).collect();
         let caller = Some(Caller { number, via: Via { proxies, is_confined }, is_first_attempt, nonce })
             .filter(|caller| *caller != Caller::default());
-        let seen = receipt::seen_from_proto(recovery, &receipts);
+        let mut seen = receipt::seen_from_proto(recovery, &receipts);
+        seen.checked_before = checked_before;
         let validity = Validity {
             not_after: not_after.map(Stamp),
             run: Run(run),

@@ -133,6 +133,7 @@ fn reason_to_proto(reason: Reason) -> ProtoReason {
         Reason::OverAllowance => ProtoReason::OverAllowance,
         Reason::Shed => ProtoReason::Shed,
         Reason::StaleCursor => ProtoReason::StaleCursor,
+        Reason::Unchecked => ProtoReason::Unchecked,
         Reason::EntriesUnread => ProtoReason::EntriesUnread,
         Reason::Overtaken => ProtoReason::Overtaken,
     }
@@ -152,6 +153,7 @@ fn reason_from_proto(failure: &proto::Failure) -> Reason {
         ProtoReason::OverAllowance => Reason::OverAllowance,
         ProtoReason::Shed => Reason::Shed,
         ProtoReason::StaleCursor => Reason::StaleCursor,
+        ProtoReason::Unchecked => Reason::Unchecked,
         ProtoReason::EntriesUnread => Reason::EntriesUnread,
         ProtoReason::Overtaken => Reason::Overtaken,
     }

@@ -119,7 +119,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         return false;
     };
     let Caller { number: caller, via, is_first_attempt, nonce } = caller.unwrap_or_default();
-    if !seen.receipts().is_empty() || via != Via::DIRECT {
+    if !seen.receipts().is_empty() || seen.checked_before != 0 || via != Via::DIRECT {
         return false;
     }
     frame::write(out, |out| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Request, Response, Route};
+use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Reason, Request, Response, Route};
 
 use super::Router;
 use crate::Time;
@@ -229,6 +229,13 @@ impl<T> Router<T> {
             && operation.written_in.is_some_and(|(first, last)| attempt.request == first && first != last)
         {
             failure.kind = FailureKind::Unknown;
+        }
+        if failure.reason == Reason::Unchecked {
+            if self.read_first(slot, attempt) {
+                self.operations[slot.0].release();
+                return self.advance(now, slot);
+            }
+            self.operations[slot.0].give_up();
         }
         if failure.kind == FailureKind::Overloaded {
             self.handle_overload(now, slot);

@@ -6,7 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Op, Outcome, Receipt, Request, Route, Validity};
 
 use super::Router;
-use super::rollbacks::to_present;
+use super::rollbacks::{first_row_of, to_present};
 use crate::Time;
 use crate::client::agenda::{Event, Slot};
 use crate::client::connections::{Choice, Peer};
@@ -171,6 +171,7 @@ impl<T> Router<T> {
                 self.fetching_stamp_until = now + STAMP_WAIT;
                 Op::Locate { key: write.key().clone() }
             }
+            Op::Write { .. } if operation.must_read_first => first_row_of(&operation.op),
             Op::Write { write, .. } if doubts_machine || operation.must_locate_first(now) => {
                 Op::Locate { key: write.key().clone() }
             }

@@ -1,13 +1,14 @@
 //! The router's use of its [receipts](crate::client::receipts): which an attempt presents, and whether its answer is believed.
 
+use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, Key};
-use rightlink_wire::{Op, Outcome, Response, Seen, Whereabouts};
+use rightlink_wire::{Op, Outcome, Response, Scan, Seen, Whereabouts};
 
 use super::Router;
 use crate::Time;
 use crate::client::agenda::Slot;
 use crate::client::connections::ConnectionId;
-use crate::client::operation::{Attempt, Operation};
+use crate::client::operation::{Attempt, Operation, Purpose};
 use crate::client::receipts::{Expected, SharedReceipts};
 
 /// Returns what an attempt at `op` presents. `group` is that of its route.
@@ -20,15 +21,34 @@ pub(super) fn to_present<T>(
     passed: Option<&Seen>,
     receipts: &SharedReceipts,
 ) -> Seen {
-    let (source, receipts) = (receipts.source(connection), receipts.lock());
-    if let (Some(group), []) = (group, &operation.doubted[..]) {
-        return receipts.present(now, Expected::Group(group), source, passed);
+    let (source, mut receipts) = (receipts.source(connection), receipts.lock());
+    let is_write = matches!(op, Op::Write { .. });
+    let mut seen =
+        if let (Some(group), [], false) = (group, &operation.doubted[..], operation.must_read_first) {
+            receipts.present(now, Expected::Group(group), source, passed)
+        } else {
+            let unknown = if is_write { Expected::AnyForWrite } else { Expected::AnyForRead };
+            let expected = operation.doubted.first().copied().or(group).map_or(unknown, Expected::Group);
+            let mut others = operation.doubted.to_vec();
+            others.extend(op.keys().iter().flat_map(|keys| receipts.unrouted_in(now, keys, source)));
+            receipts.present_with(now, expected, &others, source, passed)
+        };
+    if is_write {
+        let may_lack_room = seen.receipts().len() + 1 >= Seen::MAX_OF_A_CLIENT
+            || group.is_some_and(|group| receipts.has_unlisted_formers(group));
+        let keys = may_lack_room.then(|| op.keys()).flatten();
+        let own = keys.map(|keys| receipts.check_left_out(now, &keys, group, &seen, source));
+        let dates = own.into_iter().chain(passed.map(|passed| passed.checked_before));
+        seen.checked_before = dates.filter(|&date| date != 0).min().unwrap_or(0);
     }
-    let unknown = if matches!(op, Op::Write { .. }) { Expected::AnyForWrite } else { Expected::AnyForRead };
-    let expected = operation.doubted.first().copied().map_or(unknown, Expected::Group);
-    let mut others = operation.doubted.to_vec();
-    others.extend(op.keys().iter().flat_map(|keys| receipts.unrouted_in(now, keys, source)));
-    receipts.present_with(now, expected, &others, source, passed)
+    seen
+}
+
+/// Returns the read that has a write's receipts checked.
+pub(super) fn first_row_of(write: &Op) -> Op {
+    let Fences { low, high } = write.keys().expect("a write has keys");
+    let to = high.key().map(|high| Bytes::copy_from_slice(high));
+    Op::Scan(Scan { from: Bytes::copy_from_slice(&low), to, reverse: false, max_rows: 1, max_bytes: 0 })
 }
 
 impl<T> Router<T> {
@@ -40,7 +60,8 @@ impl<T> Router<T> {
         }
         let Some(receipt) = response.receipt else { return true };
         let operation = &mut self.operations[slot.0];
-        let may_repeat = !matches!(operation.op, Op::Write { .. });
+        let may_repeat =
+            !matches!(operation.op, Op::Write { .. }) || (operation.must_read_first && !attempt.writes);
         let source = self.receipts.source(self.connections.id(attempt.peer));
         let mut receipts = self.receipts.lock();
         // A request that presented nothing had room for all that was listed as due.
@@ -63,6 +84,15 @@ impl<T> Router<T> {
             receipts.note_unrouted(receipt.group, &keys);
         }
         true
+    }
+
+    /// Acts on the refusal of a write for receipts that it had no room for. Returns false if those are its caller's.
+    pub(super) fn read_first(&mut self, slot: Slot, attempt: &Attempt) -> bool {
+        let operation = &mut self.operations[slot.0];
+        let Purpose::Caller(tag) = &operation.purpose else { return false };
+        let passed = (self.seen_by)(tag).map_or(0, |passed| passed.checked_before);
+        operation.must_read_first = passed != attempt.seen.checked_before;
+        operation.must_read_first
     }
 
     /// Every group has a part in this answer. Those in doubt may need several repeats, so the others' receipts are kept at once.

@@ -1,13 +1,15 @@
-//! A key that more groups may have had than a request has room for. Any of them may have lost its write (bug 5).
+//! A key that more groups may have had than a request has room for. Any of them may have lost its write.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{Op, Outcome, Receipt, Response, Route, Stamp, Write};
+use rightlink_wire::{
+    Failure, FailureKind, Op, Outcome, Reason, Receipt, Response, Route, Seen, Stamp, Write,
+};
 
 use crate::Time;
-use crate::client::{Effect, Router};
+use crate::client::{Cause, Effect, Error, Router};
 
 const FORMERS: u32 = 60;
 
@@ -42,7 +44,20 @@ impl Client {
                 Effect::Send(connection, request) => {
                     requests += 1;
                     presented.extend(request.seen.receipts().iter().map(|receipt| receipt.group.0));
-                    let outcome = if request.op.is_read() { Outcome::Value(None) } else { Outcome::Written };
+                    let is_unchecked = (1..=receipt.date()).contains(&request.seen.checked_before);
+                    let outcome = match request.op {
+                        Op::Write { .. } if is_unchecked => {
+                            let failure = Failure::new(FailureKind::Busy, Reason::Unchecked.saying(""));
+                            router.handle_response(
+                                now,
+                                connection,
+                                Response::plain(request.id, Outcome::Failed(failure)),
+                            );
+                            continue;
+                        }
+                        Op::Write { .. } => Outcome::Written,
+                        _ => Outcome::Value(None),
+                    };
                     let needs_route = self.gets_routes && request.group != Some(receipt.group);
                     let response = Response {
                         receipt: Some(receipt),
@@ -107,10 +122,42 @@ fn a_read_by_a_new_route_presents_the_receipts_of_any_number_of_former_groups() 
     assert_eq!(client.run(get(), heir), (1, BTreeSet::new()));
 }
 
-/// Expected to fail (bug 5). A write cannot be made again, so it has room for 15 former groups.
 #[test]
-#[should_panic(expected = "the write was confirmed unchecked")]
-fn known_5_a_write_presents_the_receipts_of_any_number_of_former_groups() {
-    let mut client = Client::new(|group| dated(group, 100));
-    assert!(client.run(delete("k"), dated(61, 101)).1 == all_formers(), "the write was confirmed unchecked");
+fn a_write_is_not_made_before_the_receipts_of_any_number_of_former_groups_are_checked_once_for_each_date() {
+    for gets_routes in [false, true] {
+        let mut client = Client::new(|group| dated(group, 100));
+        client.gets_routes = gets_routes;
+        assert_eq!(client.run(delete("k"), dated(61, 101)).1, all_formers());
+        assert_eq!(client.run(delete("k"), dated(62, 101)).0, 1);
+    }
+}
+
+#[test]
+fn a_proxy_passes_on_its_callers_date_and_hands_the_refusal_back() {
+    let (mut router, mut passed) =
+        (Router::new(1, &["a".into()]).presenting(|seen: &Seen| Some(seen)), Seen::default());
+    passed.checked_before = 101;
+    router.submit(Time::ZERO, delete("k"), Time::ZERO + Duration::from_secs(1), passed);
+    let (mut dates, mut effects) = (Vec::new(), Vec::new());
+    let result = loop {
+        router.poll(Time::ZERO, &mut effects);
+        match effects.remove(0) {
+            Effect::Connect(connection, _) => router.handle_connected(Time::ZERO, connection),
+            Effect::Send(connection, request) => {
+                let mut outcome = Outcome::Located { path: Vec::new() };
+                if matches!(request.op, Op::Write { .. }) {
+                    dates.push(request.seen.checked_before);
+                    outcome = Outcome::failed(FailureKind::Busy, Reason::Unchecked.saying(""));
+                }
+                let response = Response { stamp: Some(Stamp(1)), ..Response::plain(request.id, outcome) };
+                router.handle_response(Time::ZERO, connection, response);
+            }
+            Effect::Close(_) => {}
+            Effect::Done(_, completion) => break completion.result,
+        }
+    };
+    assert_eq!(dates, [101]);
+    assert!(
+        matches!(result, Err(Error::Refused(Cause::Failed(failure))) if failure.reason == Reason::Unchecked)
+    );
 }

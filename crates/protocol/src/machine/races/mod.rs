@@ -36,5 +36,6 @@ mod set_aside;
 mod thrifty;
 mod trail;
 mod trio;
+mod unshown_receipts;
 mod votes;
 mod writes;

@@ -383,6 +383,15 @@ impl Trio {
         self.send_request(ClientId(1), None, to, op, None, validity)
     }
 
+    #[track_caller]
+    pub fn call_presenting(&mut self, seen: rightlink_wire::Seen, to: MachineId, op: Op) -> Outcome {
+        self.serial += 1;
+        let request = Request { group: Some(GROUP), seen, ..Request::new(self.serial, op) };
+        let host = self.host(to);
+        host.machine.handle_request(host.now, ClientId(1), request);
+        self.wait(RequestId(self.serial))
+    }
+
     fn send_request(
         &mut self,
         client: ClientId,

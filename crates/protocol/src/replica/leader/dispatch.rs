@@ -31,7 +31,7 @@ impl Leader {
         match &query.ask {
             Ask::Op(Op::Write { .. }) => self.take_write(query, core, env),
             Ask::Op(_) | Ask::CheckReceipt(_) => self.rounds.push(query),
-            Ask::Presenting(_) => unreachable!("it was unpacked when it arrived"),
+            Ask::Presenting(_) | Ask::PresentingSome(..) => unreachable!("it was unpacked when it arrived"),
             Ask::Descend(level, point) => {
                 let answer = serve::descend(*level, point.point(), &core.state);
                 env.answer(query, answer);

@@ -4,7 +4,7 @@
 //! gate stops, so it may be refused.
 
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Access, FailureKind, Write};
+use rightlink_wire::{Access, FailureKind, Reason, Write};
 
 use super::Leader;
 use crate::base::planted::planted;
@@ -18,7 +18,7 @@ use crate::replica::identity::foreign_receipts::Verdict;
 use crate::replica::identity::receipts;
 use crate::replica::leaves::compaction;
 use crate::replica::raft::group_peers::NoHorizon;
-use crate::{Moment, Time};
+use crate::{Format, Moment, Time};
 
 /// What becomes of a query that does not pass a gate.
 pub(super) enum Stop {
@@ -45,6 +45,7 @@ impl Leader {
         let place = query.ask.place();
         ownership(place, core)?;
         currency(query, core, env)?;
+        self.unshown_receipts(query, core, env)?;
         self.retention(query, core, env)?;
         self.admission(query, place.map(|(_, point)| point), core, env)
     }
@@ -99,6 +100,23 @@ impl Leader {
             hide::narrow_clear(query);
         }
         Ok(())
+    }
+
+    /// Have the receipts that a write had no room for been checked since its keys could last have gone back, here or elsewhere?
+    #[inline]
+    fn unshown_receipts(&mut self, query: &Query, core: &Core, env: &Env) -> Passage {
+        let checked_before = query.seen.checked_before;
+        if checked_before == 0 || !query.ask.is_write() || env.format() < Format::V10 {
+            return Ok(());
+        }
+        if !self.chores.require_date(core) {
+            return Err(Stop::Park);
+        }
+        if core.state.ledger.ext.givers.date() < checked_before {
+            return Ok(());
+        }
+        let reason = "the write's client has receipts that the key's group has yet to be shown";
+        Err(Stop::Answer(Answer::failed(FailureKind::Busy, Reason::Unchecked.saying(reason))))
     }
 
     /// Would a record that it puts be kept?

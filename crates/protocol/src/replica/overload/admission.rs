@@ -151,6 +151,7 @@ impl Admission {
             | Ask::Recover(..)
             | Ask::EmptyLeaving(..)
             | Ask::Presenting(_)
+            | Ask::PresentingSome(..)
             | Ask::RaiseRevisions(..) => proposals.is_backlog(),
         };
         is_overloaded.then(|| {

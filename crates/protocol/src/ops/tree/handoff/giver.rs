@@ -30,6 +30,7 @@ pub struct Giver {
     /// One for each handoff that the replicated state shows as open.
     shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
     dating: Dating,
+    is_date_wanted: bool,
 }
 
 /// A group may have gone back before it elected this leader, which must then raise its date before any leaf goes.
@@ -123,7 +124,13 @@ impl Giver {
         }
     }
 
-    /// Has the group's [date](rightlink_wire::Receipt::date) raised, if it has something to give and other `incarnations` than
+    /// Says whether the group's date has risen since it could last have gone back. If not, it soon will.
+    pub fn require_date(&mut self, state: &GroupState, incarnations: IncarnationDigest) -> bool {
+        self.is_date_wanted = true;
+        matches!(self.dating, Dating::Done) || state.ledger.ext.givers.is_dated_in(incarnations)
+    }
+
+    /// Has the group's [date](rightlink_wire::Receipt::date) raised, if that is wanted or it has something to give, and it has other `incarnations` than
     /// when it last did. Call it before [`Giver::poll`].
     pub fn poll_date(
         &mut self,
@@ -134,7 +141,7 @@ impl Giver {
     ) {
         let gives = !self.offers.is_empty() || !state.ledger.handoffs.outgoing().is_empty();
         match self.dating {
-            Dating::Due if !gives => {}
+            Dating::Due if !gives && !self.is_date_wanted => {}
             Dating::Due if state.ledger.ext.givers.is_dated_in(incarnations) => self.dating = Dating::Done,
             Dating::Due => {
                 let now = Duration::from_micros(env.time_of_day.0).as_secs();
