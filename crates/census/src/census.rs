@@ -83,6 +83,15 @@ impl Census {
                 *presence = Presence::Returning;
             }
         }
+        // A machine may not have noticed yet that another has returned.
+        let up =
+            BTreeSet::from_iter(machines.values().filter_map(|presence| Some(presence.status()?.machine)));
+        for presence in machines.values_mut() {
+            if let Presence::Up(status) = presence {
+                status.ext.awaits_trail |=
+                    status.ext.trail_passed_over.iter().any(|machine| up.contains(machine));
+            }
+        }
         // A node that is in no cluster runs only its first shard.
         let is_waiting = |(_, presence): &(&MachineId, &Presence)| {
             matches!(presence, Presence::Waiting | Presence::Drafted)

@@ -111,6 +111,8 @@ pub enum Row<'a> {
         keys: Fences,
         revision: Revision,
     },
+    /// See [`LogRecord::TrailLost`](crate::persist::LogRecord::TrailLost).
+    TrailLost(bool),
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -130,6 +132,7 @@ impl Checkpoint {
             Row::Witnessed { group, .. } => witnessed_key(*group),
             Row::Removal { group, cause, keys, .. } => removal_key(*group, *cause, &keys.low),
             Row::Audit(entry) => audit_key(entry.id),
+            Row::TrailLost(_) => b"l".to_vec(),
             Row::Receipts(_) => b"c".to_vec(),
             Row::Copy { group, .. } => copy_key(*group),
             Row::Staged { group, key, .. } => staged_key(*group, key),
@@ -465,6 +468,9 @@ impl Checkpoints {
             Some(entry) => checkpoint.put(&Row::Audit(Cow::Borrowed(entry))),
             None => checkpoint.remove(audit_key(id)),
         });
+        if env.format() >= crate::Format::V10 {
+            checkpoint.put(&Row::TrailLost(env.audit.has_lost_entries));
+        }
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
         if let Some(uptime) = env.clock.uptime(env.now) {
             checkpoint.put(&Row::Uptime(env.clock.read(env.now), uptime));

@@ -33,6 +33,8 @@ pub struct Recovery {
     pub pages: Pages,
     pub receipts: HeldReceipts,
     pub audit: AuditTrail,
+    /// The disk has lost data, or neither a mark nor a watermark says that it has not.
+    pub is_behind: bool,
 }
 
 pub struct RecoveredReplica {
@@ -102,6 +104,7 @@ impl Recovery {
             pages: Pages::default(),
             receipts: HeldReceipts::new(),
             audit: AuditTrail::default(),
+            is_behind: false,
         };
         recovery.pages.set_leaf_limits(recovery.roster.settings.leaf_limits());
         recovery.load_checkpoint(disk.rows, disk.pages);
@@ -149,6 +152,7 @@ impl Recovery {
                 Row::Roster(_) => {}
                 Row::Uptime(reading, uptime) => dated = Some((reading, uptime)),
                 Row::Audit(entry) => self.audit.insert(entry.into_owned()),
+                Row::TrailLost(is_lost) => self.audit.has_lost_entries = is_lost,
                 Row::Receipts(held) => self.receipts = held,
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
@@ -229,6 +233,7 @@ impl Recovery {
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}
                 LogRecord::Audit(entry) => self.audit.insert(*entry),
+                LogRecord::TrailLost(is_lost) => self.audit.has_lost_entries = is_lost,
                 LogRecord::Receipts(held) => self.receipts = held,
             }
         }
@@ -266,6 +271,8 @@ impl Recovery {
             replica.fits_watermark = !replica.forgetful && fits;
             replica.proven = !replica.forgetful && replica.inherits;
         }
+        let fits = |mark: &Mark| self.lineage.holds(mark.start, mark.synced);
+        self.is_behind = !whole || marks.is_empty() || !marks.iter().all(fits);
         self.log.succeed(marks);
     }
 }

@@ -17,6 +17,7 @@ use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
 use crate::env::Env;
+use crate::message::audit::AuditMessage;
 use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
 use crate::message::{Envelope, EnvelopeExt, Message};
 use crate::roster::Change;
@@ -102,6 +103,19 @@ impl Machine {
                     Time::from_micros(asked_at),
                     Time::from_micros(answered_at),
                 ),
+                Message::Audit(message) => {
+                    if !matches!(message, AuditMessage::Digest(_)) {
+                        self.beat.stir(now, self.env.is_crowded);
+                    }
+                    let is_for_this_start = to_start == Some(self.env.start);
+                    self.audit_spread.handle(
+                        (from, from_start),
+                        is_for_this_start,
+                        message,
+                        &mut self.audit_gate,
+                        &mut self.env,
+                    )
+                }
                 message => self.handle_message(from, clock, message),
             }
         }
@@ -208,7 +222,8 @@ impl Machine {
                     replica.handle_receipts(from, message, env);
                 }
             }
-            Message::Audit(message) => self.audit_spread.handle(from, message, &mut self.audit_gate, env),
+            // These come only in envelopes.
+            Message::Audit(_) => {}
             Message::Pull(pull) => self.large_envelopes.handle_pull(from, pull, env),
             Message::Farewell => env.petition(Change::Told(from)),
             Message::LivenessReports(changes) => env.petitions.gather(changes),

@@ -142,8 +142,19 @@ impl Machine {
         let address = roster.address_of(me).cloned();
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let sealed = upgrade::format_of_marks(&recovered);
-        let Recovery { replicas, dropped, lineage, roster, clock, uptime, log, pages, receipts, audit } =
-            Recovery::new(recovered, roster, start);
+        let Recovery {
+            replicas,
+            dropped,
+            lineage,
+            roster,
+            clock,
+            uptime,
+            log,
+            pages,
+            receipts,
+            audit,
+            is_behind,
+        } = Recovery::new(recovered, roster, start);
         let elector = Elector::new(log.found_pledge(), (me, start), &roster);
         let roster_check = RosterCheck::new(now, (me, start), &roster);
         let mut env = Env {
@@ -226,7 +237,7 @@ impl Machine {
             reported_bytes: BTreeMap::new(),
             tickets: Tickets::new(start),
             audit_gate: Gate::default(),
-            audit_spread: Spread::default(),
+            audit_spread: Spread::new(is_behind, &mut env),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,

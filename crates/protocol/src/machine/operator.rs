@@ -362,6 +362,7 @@ impl Machine {
                 holds_moves: self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
                 is_suspect: self.is_suspect_elector(),
+                trail_passed_over: self.audit_spread.passed_over().to_vec(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),

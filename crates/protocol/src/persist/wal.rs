@@ -98,6 +98,8 @@ pub enum LogRecord<'a> {
     /// All the receipts that the machine keeps for other groups.
     Receipts(HeldReceipts),
     Audit(Box<AuditEntry>),
+    /// Whether the disk lacks entries of the audit trail that it may have had. It needs format 10.
+    TrailLost(bool),
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminRequest, Setting};
-use rightlink_protocol::audit::{Act, without_repeats};
+use rightlink_protocol::audit::{Act, Announcement, without_repeats};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Format, Limits, MachineId};
 use rightlink_sim::Violation;
@@ -111,6 +111,44 @@ fn a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well() -
             }
             assert_eq!(entries(&world, id), before, "{id} of {machines}");
         }
+    }
+    Ok(())
+}
+
+/// Only two machines have the entries. One loses its disk, and starts twice while the other is silent (bug 528).
+#[test]
+fn entries_outlive_a_disk_that_is_replaced_as_soon_as_its_machine_has_returned() -> Result<(), Violation> {
+    for (machines, emptied) in [(3, 2), (12, 7), (12, 11)] {
+        let (mut world, emptied) = (serving(Setup { machines, ..Setup::default() })?, MachineId(emptied));
+        let (holder, all) = (MachineId(machines), world.machines());
+        let others = Vec::from_iter(all.into_iter().filter(|&id| id != holder && id != emptied));
+        others.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::Kill)))?;
+        for command in 0..300 {
+            let act =
+                Announcement::IssueCertificate { name: format!("gate-{command}"), role: "x".repeat(1000) };
+            assert!(world.ask(holder, &AdminRequest::Announce { command, act })?.is_some());
+        }
+        let replace = |world: &mut World, id| {
+            let faults = [Fault::Crash(id, Crash::Kill), Fault::Injure(id, Injury::Wipe), Fault::Restart(id)];
+            faults.into_iter().try_for_each(|fault| world.inject(fault))
+        };
+        world.inject(Fault::Pause(holder))?;
+        replace(&mut world, emptied)?;
+        others.iter().try_for_each(|&id| world.inject(Fault::Restart(id)))?;
+        world.run_for(10 * SECOND)?;
+        [Fault::Crash(emptied, Crash::Kill), Fault::Restart(emptied)]
+            .into_iter()
+            .try_for_each(|fault| world.inject(fault))?;
+        world.run_for(10 * SECOND)?;
+        world.inject(Fault::Resume(holder))?;
+        let began = world.now();
+        while world.demand_all_is_well().is_err() {
+            world.run_for(SECOND / 50)?;
+            assert!(world.now() - began < 60 * SECOND, "the cluster does not get well");
+        }
+        replace(&mut world, holder)?;
+        world.settle()?;
+        assert_eq!(acts(&world).len(), 300, "{emptied} of {machines}");
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::message::audit::AuditMessage;
 use crate::storage::LogSeq;
-use crate::{Format, MachineId, Time, codec};
+use crate::{MachineId, Start, Time, codec};
 
 /// How often a digest is sent once every partner has been told of the last change. It waits so long for another message
 /// to travel with, so an idle cluster sends no packet for it.
@@ -40,6 +40,16 @@ impl Spread {
     /// A disk that hangs confirms nothing, so the oldest offers are forgotten beyond this many.
     const MAX_UNCONFIRMED: usize = 16_384;
 
+    /// Begins with a start that has found whether its disk `is_behind` what its computer has written.
+    pub fn new(is_behind: bool, env: &mut Env) -> Spread {
+        Spread { catch_up: CatchUp::new(is_behind, env), ..Spread::default() }
+    }
+
+    /// Returns the silent machines that may have entries which this one has lost.
+    pub fn passed_over(&self) -> &[MachineId] {
+        self.catch_up.passed_over()
+    }
+
     /// Says whether this machine may still lack entries that others had when it started.
     pub fn is_catching_up(&self, env: &Env) -> bool {
         self.catch_up.is_pending(env)
@@ -49,7 +59,7 @@ impl Spread {
         self.catch_up.advance(env);
         let has_changed = self.digest != env.audit.digest();
         let is_due = has_changed || self.untold > 0 || (self.digest != 0 && env.now >= self.due_at);
-        if !is_due || env.format() < Format::V8 {
+        if !is_due {
             return;
         }
         let partners = partners(env);
@@ -74,7 +84,15 @@ impl Spread {
         }
     }
 
-    pub fn handle(&mut self, from: MachineId, message: AuditMessage, gate: &mut Gate, env: &mut Env) {
+    /// Takes a message from one start of a machine. `is_for_this_start` says whether it was addressed to this process.
+    pub fn handle(
+        &mut self,
+        (from, start): (MachineId, Start),
+        is_for_this_start: bool,
+        message: AuditMessage,
+        gate: &mut Gate,
+        env: &mut Env,
+    ) {
         match message {
             AuditMessage::Offer(entry) => {
                 self.unconfirmed.extend(store(&entry, env).map(|batch| (batch, from, entry.id)));
@@ -87,10 +105,13 @@ impl Spread {
             AuditMessage::Digest(_) => ask_for_entries(from, env),
             AuditMessage::Buckets(digests) => {
                 let entries = self.entries_that_differ(&digests, env);
-                env.send(from, Message::Audit(AuditMessage::Entries(entries)));
+                // It leaves out what the asker has, which a later start may lack.
+                env.peers.send_to_start(from, start, Message::Audit(AuditMessage::Entries(entries)));
             }
             AuditMessage::Entries(entries) => {
-                if entries.iter().filter_map(|entry| store(entry, env)).count() == entries.len() {
+                if entries.iter().filter_map(|entry| store(entry, env)).count() == entries.len()
+                    && is_for_this_start
+                {
                     self.catch_up.note_answer(from, &entries, env);
                 }
             }

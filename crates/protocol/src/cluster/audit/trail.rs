@@ -42,6 +42,8 @@ pub struct AuditTrail {
     unsaved: BTreeSet<EntryId>,
     /// Every entry is on disk once this batch is.
     pub logged_in: LogSeq,
+    /// The disk has lost data, and some machine has not been [asked](super::catch_up) for its entries since.
+    pub has_lost_entries: bool,
     last_tick: u64,
 }
 

@@ -10,9 +10,8 @@ use crate::message::Message;
 use crate::message::audit::AuditMessage;
 use crate::{Format, MachineId};
 
-/// Bug 528, expected to fail: the answer leaves out all that the earlier start had on its disk.
+/// Bug 528: the answer leaves out all that the earlier start had on its disk.
 #[test]
-#[should_panic(expected = "it takes an empty trail for the whole")]
 fn an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail() {
     let mut trio = Trio::new();
     let [.., machine] = trio.roles();

@@ -3,8 +3,8 @@
 With `readyz` it goes by each machine's `/readyz`, and not by `status`.
 """
 
-# fails sometimes
-# fails sometimes: readyz
+# passes
+# passes: readyz
 
 import contextlib
 import shutil
