@@ -5,11 +5,12 @@
 //!
 //! Whatever changes the directory holds its lock, and reads the authority again once it has that.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
@@ -20,11 +21,14 @@ use time::OffsetDateTime;
 
 use crate::certificate::{ROLE_SCHEME, check_name};
 use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, REVOKED_FILE, TRUSTED_FILE, read, read_names};
+use crate::issued::still_working;
 use crate::{AccessError, Credentials, Identity, Role};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 /// These names begin with a dot, as no identity's can.
 const AUTHORITY_REVOKED_FILE: &str = ".revoked";
+/// It has a file for each name, with the certificates that still worked when the last was issued.
+const ISSUED_DIR: &str = ".issued";
 const LOCK_FILE: &str = ".lock";
 /// The extension of a file that is about to replace another.
 const DRAFT: &str = "new";
@@ -136,6 +140,7 @@ impl Authority {
         }
         let ((_lock, current), key) = (self.locked()?, new_key());
         let certificate = params.signed_by(&key, &current.issuer).map_err(bad)?;
+        current.note_issue(identity, &certificate.pem())?;
 
         let dir = self.dir.join(name);
         replace(&dir.join(TRUSTED_FILE), &current.trusted, PUBLIC)?;
@@ -145,6 +150,28 @@ impl Authority {
         replace(&dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
         replace(&dir.join(CERTIFICATE_FILE), &certificate.pem(), PUBLIC)?;
         Ok(dir)
+    }
+
+    /// Adds a new certificate to those of its name. Fails if one of them works, and has a right that the new one lacks.
+    fn note_issue(&self, Identity { name, role }: &Identity, new: &str) -> Result<(), AccessError> {
+        let (record, latest) = (
+            self.dir.join(ISSUED_DIR).join(format!("{name}.pem")),
+            self.dir.join(name).join(CERTIFICATE_FILE),
+        );
+        let texts = [&record, &latest].into_iter().filter(|path| path.exists()).map(|path| read(path));
+        let (texts, mut working) = (texts.collect::<Result<Vec<_>, _>>()?, BTreeSet::from([new]));
+        for pem in texts.iter().flat_map(|text| text.split_inclusive(END_OF_CERTIFICATE)) {
+            let Some(earlier) = still_working(pem, &self.trusted, SystemTime::now()) else { continue };
+            if !role.includes(&earlier.identity.role) {
+                return Err(AccessError::BadRequest(format!(
+                    "`{name}` has a certificate as {} that has not expired, and would keep the rights that {role} lacks. Nothing \
+                     was changed. Issue another name, and then run `rightlink cert revoke {name}`",
+                    earlier.identity.role
+                )));
+            }
+            working.insert(pem);
+        }
+        replace(&record, &String::from_iter(working), PUBLIC)
     }
 
     /// Whether the directory still holds a certificate of this name.

@@ -17,6 +17,7 @@ mod error;
 mod expiry;
 mod guard;
 mod identity;
+mod issued;
 mod queue_notice;
 mod rehearsal;
 mod role;

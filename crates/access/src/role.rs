@@ -38,8 +38,8 @@ pub struct Grant {
     pub rights: WriteRights,
 }
 
-/// Which changes a scanner or a proxy may make.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Which changes a scanner or a proxy may make. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteRights {
     /// It may put a record only where that replaces no other value.
     AddOnly,

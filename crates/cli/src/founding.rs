@@ -68,7 +68,8 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
     }
     let usual = Settings::default();
     let leaf_records = shape.leaf_records.unwrap_or(usual.leaf_records);
-    let settings = Settings { leaf_records, fanout: shape.fanout.unwrap_or(usual.fanout), ..usual };
+    let revoked = revoked_names(fleet, &applicants).await?;
+    let settings = Settings { revoked, leaf_records, fanout: shape.fanout.unwrap_or(usual.fanout), ..usual };
     let mut roster =
         Roster::found(ClusterId(rand::random()), settings, &with_shards(fleet, &applicants).await?);
     roster.offer_receipt_key(ReceiptKey(rand::random()), 0);
@@ -93,6 +94,17 @@ pub async fn found(fleet: &Fleet, shape: Shape, patience: Duration) -> Result<Ro
         })?;
     }
     Ok(roster)
+}
+
+/// Returns the names that the authority had revoked when any of these nodes got its certificate's directory.
+async fn revoked_names(fleet: &Fleet, nodes: &[Applicant]) -> Result<BTreeSet<String>> {
+    let ask = async |node: &Applicant| match fleet.ask(&node.address, AdminRequest::RevokedAtFounding).await?
+    {
+        AdminReply::RevokedAtFounding(names) => Ok(names),
+        _ => Err(unexpected(&node.address)),
+    };
+    let lists = for_each(nodes, ask).await.into_iter().collect::<Result<Vec<_>>>()?;
+    Ok(lists.into_iter().flatten().collect())
 }
 
 /// Returns all the shards with which these nodes are to found a cluster.

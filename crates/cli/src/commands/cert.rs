@@ -39,7 +39,8 @@ enum Action {
     Init,
     /// Write D/NAME, which is what its holder gives to --tls, and print its path
     ///
-    /// Issuing a name again renews it. Copy the new files over the old: nothing needs a restart.
+    /// Issuing a name again renews it. Copy the new files over the old: nothing needs a restart. A smaller role needs a new
+    /// name, since the old certificate would keep its rights.
     Issue {
         /// Who it is. Give each holder its own, since this is what gets revoked
         #[arg(value_parser = name)]

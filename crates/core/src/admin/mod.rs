@@ -156,6 +156,8 @@ pub enum AdminRequest {
         name: String,
         place: Option<crate::roster::Place>,
     },
+    /// The names in the `revoked.txt` of a waiting machine. A cluster that it founds begins with those revoked.
+    RevokedAtFounding,
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -257,6 +259,7 @@ pub enum AdminReply {
     Shards(ShardOffer),
     Audit(AuditPage),
     Revisions(RevisionCounter),
+    RevokedAtFounding(BTreeSet<String>),
 }
 
 /// Where a group's revisions stand.
@@ -280,6 +283,7 @@ impl AdminRequest {
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
                 | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
+                | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }
                 | AdminRequest::Audit { .. }

@@ -100,6 +100,7 @@ impl Act {
             | Revocations { .. }
             | Audit { .. }
             | AwaitQuorum(_)
+            | RevokedAtFounding
             | Found(_)
             | Draft(_)
             | Drafts

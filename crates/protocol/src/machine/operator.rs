@@ -171,6 +171,7 @@ impl Machine {
             | AdminRequest::Draft(_)
             | AdminRequest::Seeds
             | AdminRequest::Shards
+            | AdminRequest::RevokedAtFounding
             | AdminRequest::Callers
             | AdminRequest::Drafts => {
                 return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));

@@ -6,6 +6,7 @@ use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, ShardOffer};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, codec};
@@ -30,6 +31,8 @@ pub struct Waiting {
     chosen: Arc<OnceLock<ClusterId>>,
     seeds: Vec<Address>,
     offer: ShardOffer,
+    /// Its directory lists the names that a cluster which this machine founds must revoke.
+    credentials: Option<Credentials>,
     /// The cluster for which this process last wrote a draft.
     drafted: Option<ClusterId>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
@@ -65,6 +68,7 @@ impl Waiting {
             chosen: joiner.cluster.clone(),
             seeds: joiner.seeds.clone(),
             offer,
+            credentials: joiner.guard.as_ref().map(|guard| guard.credentials().clone()),
             drafted: None,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
@@ -119,6 +123,7 @@ impl Waiting {
                 None => self.list(now),
             },
             Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
+            Ok(AdminRequest::RevokedAtFounding) => self.list_revoked(),
             Ok(AdminRequest::Shards) => Answer::Reply(admin_outcome(&AdminReply::Shards(self.offer))),
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
@@ -149,6 +154,18 @@ impl Waiting {
         let others = self.applicants.values().map(|(applicant, _)| applicant);
         let all = [&self.me].into_iter().chain(others).cloned().collect();
         Answer::Reply(admin_outcome(&AdminReply::Waiting(all)))
+    }
+
+    fn list_revoked(&self) -> Answer {
+        match self.credentials.as_ref().map(Credentials::revoked_names).transpose() {
+            Ok(names) => {
+                Answer::Reply(admin_outcome(&AdminReply::RevokedAtFounding(names.unwrap_or_default())))
+            }
+            Err(error) => failed(
+                FailureKind::Invalid,
+                format!("{} cannot read its revoked names: {error}", self.me.address),
+            ),
+        }
     }
 
     /// This is how `status` tells a founder that has yet to enter its cluster from a member that has lost its disk.
