@@ -267,7 +267,13 @@ fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<Machi
     for machine in world.machines().into_iter().filter(|&machine| machine != drained) {
         world.inject(Fault::Disk(machine, DiskHealth::Slow(slowness)))?;
     }
-    world.tell(seed, &AdminRequest::Drain(drained));
+    // With such disks the roster's group may stall, and then refuses the command.
+    for _ in 0..10 {
+        if !world.roster().is_draining(drained) {
+            world.tell(seed, &AdminRequest::Drain(drained));
+            world.run_until(10 * SECOND, |world| world.roster().is_draining(drained))?;
+        }
+    }
     let has_news = |world: &World| world.machine(seed).unwrap().roster().has_removed_machine(drained);
     assert!(world.run_until(300 * SECOND, has_news)?);
 
