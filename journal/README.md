@@ -63,7 +63,8 @@ that the work began from.
 | [reading-of-identity](reading-of-identity.md) | What an independent reading of quorums, forks, receipts and the upgrade found, and what it could not break |
 | [reading-of-shards](reading-of-shards.md) | What a reading of shards, layouts, quiescence and the audit trail suspects, and what held |
 | [reading-of-the-last-changes](reading-of-the-last-changes.md) | What a reading of page space, copies, receipts of other groups, held writes and the generator found, and what held |
-| [restart-quorums](restart-quorums.md) | Why a restart needs a majority of the machines, and no longer all |
+| [restart-quorums](restart-quorums.md), [suspects](suspects.md) | Why a restart needs a majority of the machines, and one more after a reboot |
+| [revocations](revocations.md) | When `cert revoke` may say that it has succeeded, and how the list outlives a cluster |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [two-proofs](two-proofs.md) | Deleting tokens, a `vouch` that covers only a reboot, and claims that tie |
 | [receipts](receipts.md) | Clients and outside witnesses that notice a rollback or a missed recovery, and what they cost |
@@ -190,7 +191,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [14](bug-14-serving-group-given-up.md) | A recovery destroyed a serving group that only the operator could not reach | fixed |
 | [15](bug-15-empty-disk-for-survivor.md) | A recovery took a machine with an unmounted volume for the survivor | fixed |
 | [16](bug-16-salvage-gives-up.md) | Ten seconds of read errors made the salvage give up everything | fixed |
-| [17](bug-17-retired-majority-takes-writes.md) | A retired majority served on, and what it acknowledged was destroyed | partly fixed |
+| [17](bug-17-retired-majority-takes-writes.md) | A retired majority served on, and what it acknowledged was destroyed | fixed, but for what no protocol covers |
 | [18](bug-18-late-member-not-read.md) | A member that returned before the salvage was never read | fixed |
 | [19](bug-19-status-advises-draining-the-last-copy.md) | `status` advised draining the machine that had the last copy | fixed |
 | [20](bug-20-write-on-one-disk.md) | A cluster that had grown to three machines acknowledged writes on one disk | fixed |
@@ -302,7 +303,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
 | [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
 | [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
-| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed in part |
+| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed |
 | [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
 | [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
@@ -531,7 +532,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
 | [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
 | [511](bug-511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
-| [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | partly fixed |
+| [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
 | [529](bug-529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
 | [530](bug-530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
 | [537](bug-537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |

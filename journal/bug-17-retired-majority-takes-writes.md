@@ -1,6 +1,6 @@
 # Bug 17: a retired majority served on, and what it acknowledged was destroyed
 
-Status: fixed, except where the operator's word is false. [Quorums and `fork`](fork.md) have since replaced the wait for every machine that this entry describes.
+Status: fixed, except where the operator's word is false, which is in [the fault model](../docs/fault-model.md#members-run-on-after-they-were-declared-stopped). [Quorums and `fork`](fork.md) have since replaced the wait for every machine that this entry describes.
 
 ## How it showed
 

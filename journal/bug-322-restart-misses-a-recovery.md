@@ -1,5 +1,7 @@
 # Bug 322: a restart missed a recovery after one rollback
 
+Status: fixed in format 10, by [suspects](suspects.md). What follows is from before that.
+
 An independent test of replication drained a dead machine of seven, while two more died. It accepted the loss of their group. The three then started behind a partition beside one image, passed their restart check, and served an old value.
 
 Four had stored the change of the electorate, so the three were its laggards, and no write quorum should have existed until one of them had caught up. The drained one counted as caught up.

@@ -1,6 +1,6 @@
 # Bug 45: a revoked certificate wrote whenever a node started
 
-Status: fixed by [quorums](restart-quorums.md), except at a node that the revocation cannot reach, as the fault model says. All but [the last section](#what-is-left-now) is from before that.
+Status: fixed by [quorums](restart-quorums.md), except at a node that the revocation cannot reach, as the fault model says. [`cert revoke` now names such a node](revocations.md). All but [the last section](#what-is-left-now) is from before the quorums.
 
 ## How it showed
 

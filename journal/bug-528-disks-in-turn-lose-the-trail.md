@@ -1,6 +1,6 @@
 # Bug 528: replacing the disks in turn lost the audit trail
 
-Status: partly fixed.
+Status: fixed. [The last section](#the-third-attempt) closed what the others call open.
 
 **Found by** an independent test of the operator's tools.
 
@@ -30,4 +30,19 @@ Seed 33 of the range deletes then left a replica of group 4294147025 on a machin
 
 The first process case never showed the bug. It made its acts by range deletes, so the replicas took as long to catch up as the trail did. It now announces certificates, which are in no group's log.
 
-**Tests.** `an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail` and `tests/known-issues/528-ready-without-the-whole-trail.py` (both expected to fail), `tests/known-issues/fixed/528-restart-on-a-full-disk.py`, `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.
+**Tests.** `an_answer_for_an_earlier_start_does_not_end_the_fetch_of_the_trail` and `tests/known-issues/fixed/528-ready-without-the-whole-trail.py`, `tests/known-issues/fixed/528-restart-on-a-full-disk.py`, `a_long_trail_outlives_disks_that_are_each_replaced_as_soon_as_all_is_well` and `tests/known-issues/fixed/528-disks-in-turn-lose-the-trail.py`.
+
+## The third attempt
+
+An entry is on two disks before its act, and only a disk that loses data can reduce that. So such a disk must ask *every* machine, and the starts that have lost nothing can go on as before. That spares a power cut of 300 machines 90,000 exchanges.
+
+- A start knows of a loss by its mark or its watermark. In format 10 it records that, so a second restart does not end the duty.
+- It passes over a silent machine, or one dead machine would keep it unready. But it remembers that one, and is unready again from when it answers until it has been asked. `status` has the list, and does not wait for the machine to notice.
+- An answer is addressed to the start that asked.
+
+Storing the trail in the tree would have given it the records' repair. But acts are recorded while groups are down, so it would need all of this as a second path.
+We first meant to keep the duty in the mark, as that of an invented group. The log's reader treats a mark with untouched groups differently, so we did not.
+
+`/readyz` can lag by one ping if the machine that returns shares no group with the new disk. A rollback does not know that it has lost data, and asks only its partners.
+
+On real processes the last release kept 213 and 361 of 3,000 acts in the two cases of `fixed/528-ready-without-the-whole-trail.py`, and this one keeps all. `entries_outlive_a_disk_that_is_replaced_as_soon_as_its_machine_has_returned` adds twelve machines and the second restart.
