@@ -1,6 +1,7 @@
 """A cluster with TLS. The gateway asks the store as a machine, so nothing but its own checks hold a caller back."""
 
 import shutil
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -60,7 +61,7 @@ def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
     ],
 )
 def test_every_method_checks_the_role(secured: Cluster, role: str, method: str, fields: dict[str, Any]) -> None:
-    caller = plain(secured.addresses[0], secured.issue("caller", role), secured.id)
+    caller = plain(secured.addresses[0], secured.issue("caller-" + "".join(filter(str.isalnum, role)), role), secured.id)
     denial = failure(lambda: list(caller.call(method, **fields)))
     assert denial == (StatusCode.PERMISSION_DENIED, REFUSED)
     assert secured.client().get(FOREIGN) == b"foreign"
@@ -156,8 +157,12 @@ def test_a_write_in_doubt_is_not_sent_again_under_a_role_with_other_ids(
 
     def install(role: str) -> None:
         host = ["--host", "127.0.0.1"] if role.startswith(("proxy", "machine")) else []
-        issued = rightlink("cert", "issue", "reissued", "--role", role, *host, "--dir", secured.dir / "certs")
-        shutil.copytree(issued.strip(), tmp_path, dirs_exist_ok=True)
+        # A copy of the authority does not know the name's earlier role.
+        with tempfile.TemporaryDirectory() as authority:
+            for file in "ca.pem", "ca-key.pem":
+                shutil.copy(secured.dir / "certs" / file, authority)
+            issued = rightlink("cert", "issue", "reissued", "--role", role, *host, "--dir", authority)
+            shutil.copytree(issued.strip(), tmp_path, dirs_exist_ok=True)
 
     failed = put_across_a_change(secured, Key(22, 1, before), tmp_path, install, before, after)
     assert failed is None if is_confirmed else isinstance(failed, OutcomeUnknown)

@@ -164,8 +164,8 @@ impl Authority {
             let Some(earlier) = still_working(pem, &self.trusted, SystemTime::now()) else { continue };
             if !role.includes(&earlier.identity.role) {
                 return Err(AccessError::BadRequest(format!(
-                    "`{name}` has a certificate as {} that has not expired, and would keep the rights that {role} lacks. Nothing \
-                     was changed. Issue another name, and then run `rightlink cert revoke {name}`",
+                    "`{name}` has a certificate as {} that has not expired, and would keep the rights that {role} lacks. Issue another \
+                     name, and then run `rightlink cert revoke {name}`",
                     earlier.identity.role
                 )));
             }

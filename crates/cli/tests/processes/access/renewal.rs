@@ -53,7 +53,8 @@ async fn files_that_would_lock_a_machine_out_are_not_taken_up() {
     once_all_have_logged(&cluster, "keeping the earlier certificates", || {
         fs::write(cluster.local.authority_dir().join("node-0/key.pem"), "half a ke").unwrap();
         issue(&cluster, "node-1", "machine --host 10.9.9.9");
-        issue(&cluster, "node-2", "admin");
+        let (admin, own) = (issue(&cluster, "ann", "admin"), cluster.local.authority_dir().join("node-2"));
+        ["key.pem", "cert.pem"].iter().for_each(|file| fs::rename(admin.join(file), own.join(file)).unwrap());
     })
     .await;
     cluster.at_rest(3).await;
