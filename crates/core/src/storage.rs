@@ -213,9 +213,9 @@ pub struct LogBatch {
 pub struct StoreWrite {
     /// A page may hold deletions as well as values.
     pub pages: Vec<(PageId, Arc<Records>)>,
-    /// Those of the pages that are [segments](segment), with the limits that their leaves must not pass. They need format 8.
+    /// Those of the pages that are [segments](segment), with the limits that their leaves must not pass.
     pub segments: BTreeMap<PageId, LeafLimits>,
-    /// More pages, as this disk or another has encoded them. They need format 8.
+    /// More pages, as this disk or another has encoded them.
     pub encoded: Vec<(PageId, Bytes)>,
     /// Most of the pages belong to a copy of another replica, and are unlikely to be read soon.
     pub is_copied: bool,

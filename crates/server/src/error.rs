@@ -121,7 +121,10 @@ pub enum ServerError {
     )]
     UnknownFormat { path: PathBuf, version: u32 },
 
-    #[error("{path} is too old: {why}")]
+    #[error(
+        "{path} is too old: {why} If the cluster has been upgraded already, this is an old copy of the disk: move it \
+         away, and start the node on an empty directory."
+    )]
     TooOld { path: PathBuf, why: Unserved },
 
     #[error(

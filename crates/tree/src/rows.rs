@@ -33,7 +33,7 @@ impl<'a> Record<'a> {
         Record { key, value, revision: Revision::NONE }
     }
 
-    /// Returns its revision as clients know it, once the cluster is in format 8.
+    /// Returns its revision as clients know it.
     pub fn public_revision(&self) -> Revision {
         self.revision.max(Revision::OF_FORMAT_7)
     }

@@ -159,8 +159,7 @@ pub enum Command {
     /// Give your word that machines' disks have forgotten nothing
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
-    /// If one of them will never return, your word can stand in. Until `upgrade finalize`, it also says that no loss
-    /// was accepted while these machines were down, which ends the wait of a cluster that has restarted as a whole.
+    /// If one of them will never return, your word can stand in.
     ///
     /// You attest that these computers only restarted, and were neither restored nor cloned. If that is false,
     /// acknowledged writes can be lost. A disk whose watermark does not fit it, as after a move, cannot be vouched for.

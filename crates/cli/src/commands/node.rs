@@ -62,7 +62,7 @@ pub struct Args {
     /// Further host names by which a browser may open the console, where there is no TLS
     #[arg(long, value_name = "NAME,...")]
     console_hosts: Vec<String>,
-    /// Refuse gRPC calls that name no cluster even in a trial, and before `upgrade finalize`
+    /// Refuse gRPC calls that name no cluster even in a trial
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line

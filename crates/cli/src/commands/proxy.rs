@@ -32,7 +32,7 @@ pub struct Args {
     /// On loopback without TLS, serve callers that name no cluster, as the nodes of `local up` do. Never set it behind a tunnel
     #[arg(long)]
     trial: bool,
-    /// Refuse gRPC calls that name no cluster even in a trial, and before `upgrade finalize`
+    /// Refuse gRPC calls that name no cluster even in a trial
     #[arg(long)]
     require_cluster_id: bool,
     /// Write the log as one JSON object a line

@@ -59,7 +59,7 @@ impl ContentsReport {
                 digest.write(&(field.len() as u32).to_le_bytes());
                 digest.write(field);
             }
-            // A record of format 7 keeps its digest, which `check` may compare with an older release's.
+            // A record of format 7 keeps its digest, which `check` may compare with that of the last release.
             if record.revision != Default::default() {
                 digest.write(&record.revision.0.to_le_bytes());
             }

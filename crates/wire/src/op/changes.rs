@@ -82,7 +82,7 @@ pub struct ChangePage {
     pub next_revision: Revision,
     pub group: GroupId,
     pub epoch: Epoch,
-    /// A group gives these from format 9 on. Between machines they travel beside the page.
+    /// Between machines these travel beside the page.
     #[serde(skip)]
     pub removals: Option<Removals>,
 }

@@ -19,7 +19,7 @@ const FORMAT: Format = Format::NEWEST;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Go on although recent callers name no cluster, or are old proxies. They are refused until they are given its id, or upgraded
+    /// Go on although proxies of the last release have called lately. They are refused until they are upgraded
     #[arg(long)]
     shut_out_callers: bool,
     #[command(flatten)]
@@ -62,17 +62,13 @@ async fn check_callers(fleet: &Fleet, survey: &Survey, may_shut_out: bool) -> Re
         return Ok(());
     }
     let lines: String = callers.iter().map(|caller| format!("\n  {caller}")).collect();
-    note(format!(
-        "These recent callers name no cluster or are old proxies, so format {FORMAT} refuses them:{lines}"
-    ));
+    note(format!("These recent callers are old proxies, so format {FORMAT} refuses them:{lines}"));
     if may_shut_out {
         return Ok(());
     }
-    Err(Exit::Refused.because(format!(
-        "the upgrade would shut them out. Nothing was changed. Give them the cluster's address as {}@HOST:PORT, \
-         upgrade any proxy among them, and wait ten minutes. Or add --shut-out-callers.",
-        survey.roster.cluster
-    )))
+    Err(Exit::Refused.because(
+        "the upgrade would shut them out. Nothing was changed. Upgrade them and wait ten minutes, or add --shut-out-callers.",
+    ))
 }
 
 fn require_no_obstacle(survey: &Survey) -> std::result::Result<(), String> {

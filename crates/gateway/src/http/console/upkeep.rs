@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use rightlink_census::audit::{Trail, to_cells};
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet, Group, total};
+use rightlink_protocol::Start;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, UpgradeRequest};
 use rightlink_protocol::roster::is_roster_group;
-use rightlink_protocol::{Format, Start};
 use rightlink_wire::Address;
 use serde_json::{Value, json};
 
@@ -27,7 +27,7 @@ impl Upkeep {
         self.learn_releases(census, fleet).await;
         let trail = Trail::read(fleet, fleet.seeds().to_vec(), ENTRIES_READ).await;
         let acts = trail.entries.iter().rev().take(ACTS_SHOWN).map(to_cells);
-        let has_trail = census.roster.format() >= Format::V8 && trail.unread.is_empty();
+        let has_trail = trail.unread.is_empty();
         json!({
             "nodes": self.nodes(census),
             "repairs": census.groups().iter().filter_map(|group| repair(group, census)).collect::<Value>(),

@@ -85,10 +85,7 @@ impl Alarms {
         let is_recent = |raised: Time| env.now - raised < REPORTED_FOR;
         alarms.rolled_back.retain(|_, raised| is_recent(*raised));
         alarms.unproven_rollbacks.retain(|_, raised| is_recent(*raised));
-        // In format 7 there is no electorate, and no client is told of a recovery.
-        alarms.missed_recovery.take_if(|missed| {
-            missed.recovery <= known || env.roster.electorate().is_none() || !is_recent(missed.raised_at)
-        });
+        alarms.missed_recovery.take_if(|missed| missed.recovery <= known || !is_recent(missed.raised_at));
         if let Some(missed) = &mut alarms.missed_recovery {
             let (began, nonce) = *missed.inquiry.get_or_insert_with(|| (env.now, Start(env.rng.u64(..))));
             missed.is_reported |= env.now - began >= INQUIRY_TIMEOUT + env.peers.lenience();

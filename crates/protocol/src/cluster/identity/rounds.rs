@@ -181,7 +181,6 @@ impl Rounds {
         let rounds = &mut env.identity.rounds;
         match message {
             // The sender has the roster that this machine needs first.
-            _ if env.roster.electorate().is_none() => Gossiper::tell_edition(from, env),
             QuorumMessage::Poll(round) => match env.identity.elector.answer(&env.roster) {
                 Some((id, synced)) => {
                     let answer = ElectorAnswer { round, id, synced, edition: env.roster.edition };
