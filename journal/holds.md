@@ -50,7 +50,7 @@ A recovery or a fork ends every hold, because it ends every cursor.
 
 ## What it costs
 
-An insert, a lookup and a scan do nothing new. Each expiry logs one more command and note, and a tick that proposes one decodes the pending commands once. Each move of a hold is an edition of the roster, and a log entry in each group whose counter is behind. An increment asks for the feed's present place at least twice more.
+An insert, a lookup and a scan do nothing new. Each expiry logs one more command and note, and a tick that proposes one decodes the pending commands once. Each move of a hold is an edition of the roster, and a log entry in each group whose counter is behind. An increment asks for the feed's present place at least twice more, and a share asks once about all keys.
 A record that was written since the last increment outlasts its retention, and so do its neighbours if their leaf has expired as a whole. They can be read meanwhile. A retention that is shorter than the time between increments therefore takes that much more disk.
 
 ## What is left

@@ -18,3 +18,7 @@ Each share is a backup of its own, and its run promises only its keys. A partial
 ## What it costs
 
 If the increment is impossible, as after a recovery, the run finishes the copy and fails. The backup restores, as of its first run. So that expiry does not cause that, an unfinished backup has a [hold](holds.md) while there is a retention.
+
+## How it is checked
+
+The two tests in `processes/backup_files.rs` that compare a restore with the cluster, after one interruption and after two. With the finder's 30,000 records, `49cb1986` lacked 200 of the 1,000 later scans, and this code none.

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rightlink_client::ScanKey;
+use rightlink_tree::GroupId;
 
 use crate::backup::{SMALL_NODES, fill};
 use crate::support::*;
@@ -121,6 +122,21 @@ async fn expiry_follows_a_follower_and_each_share_has_its_own_hold() {
     let _followers = ["1/2", "2/2"].map(|share| Service::start(&mut site.cluster.command(&follow(share))));
     until("the correction has expired", || !site.has(SCAN)).await;
     assert_eq!(site.restored(SCAN), "corrected");
+}
+
+#[tokio::test]
+async fn a_share_of_quiet_keys_holds_nothing_that_was_written_elsewhere_before_it_began() {
+    let site = Site::new(Cluster::up(1, SMALL_NODES));
+    let (client, keys) =
+        (site.cluster.client().await, Vec::from_iter((0..1_000).map(|n| ScanKey::new(9, n, "P").encode())));
+    site.cluster.run("hold balance 1h").succeeds();
+    fill(&site.cluster, &keys.iter().map(|key| (key.clone(), "v".into())).collect()).await;
+    // The share's keys stay in the first group, whose counter the corrections leave behind.
+    let scan = ScanKey::new(7, 978_307_200_000_000, "p").encode();
+    move_leaf(&client, || scan.clone(), GroupId(2)).await;
+    (0..10).for_each(|_| site.correct());
+    site.backup("--incremental --share 2/2").succeeds();
+    site.expire(SCAN).await;
 }
 
 #[tokio::test]

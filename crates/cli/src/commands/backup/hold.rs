@@ -61,14 +61,17 @@ impl Hold {
         if roster.format() < Format::V10 {
             return;
         }
-        let Some(aim) = self.present(client).await.map(|present| present.furthest()) else { return };
+        // A hold counts in every group, so a share must pass the counters of the other shares' groups too.
+        let Some(aim) = present(&Fences::all(), client).await.map(|present| present.furthest()) else {
+            return;
+        };
         let unseen = cursor.and_then(Cursor::hindmost).unwrap_or(aim);
         if !self.place(Place { unseen, aim }, client, roster).await {
             return;
         }
         let deadline = Instant::now() + PATIENCE;
         let is_behind = |present: Cursor| present.hindmost().is_some_and(|least| least < aim);
-        while self.present(client).await.is_some_and(is_behind) && Instant::now() < deadline {
+        while present(&self.keys, client).await.is_some_and(is_behind) && Instant::now() < deadline {
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }
     }
@@ -83,11 +86,6 @@ impl Hold {
     /// Ends the hold. If that fails, it lapses.
     pub async fn release(&self, client: &Client) {
         _ = client.place_hold(&self.name, None).await;
-    }
-
-    async fn present(&self, client: &Client) -> Option<Cursor> {
-        let to = self.keys.high.key().map(|high| &high[..]);
-        Cursor::decode(&client.with_timeout(PATIENCE).present_cursor(&self.keys.low, to).await.ok()?).ok()
     }
 
     async fn place(&mut self, place: Place, client: &Client, roster: &Roster) -> bool {
@@ -107,4 +105,9 @@ impl Hold {
         }
         placed.is_ok()
     }
+}
+
+async fn present(keys: &Fences, client: &Client) -> Option<Cursor> {
+    let to = keys.high.key().map(|high| &high[..]);
+    Cursor::decode(&client.with_timeout(PATIENCE).present_cursor(&keys.low, to).await.ok()?).ok()
 }
