@@ -59,6 +59,7 @@ that the work began from.
 | [resumable-repair](resumable-repair.md) | Copying a group in passes from two replicas, at a rate that follows latency |
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
+| [merges](merges.md) | Merging after a recovery by revisions and cutoffs, and leaving doubts to the operator |
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
 | [reading-of-identity](reading-of-identity.md) | What an independent reading of quorums, forks, receipts and the upgrade found, and what it could not break |
 | [reading-of-shards](reading-of-shards.md) | What a reading of shards, layouts, quiescence and the audit trail suspects, and what held |
@@ -215,7 +216,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [38](bug-38-init-takes-a-spare.md) | `init` founded a second cluster on a spare of a live one | fixed |
 | [39](bug-39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
 | [40](bug-40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
-| [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | partly fixed |
+| [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | fixed |
 | [450](bug-450-merge-overwrites-a-later-write.md) | After an attempt at bug 41, `restore --merge` replaced a newer value with an older one | fixed |
 | [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
 | [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
@@ -314,7 +315,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
 | [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
 | [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
-| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | open |
+| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | fixed, but for the fault model |
 | [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
 | [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
 | [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |

@@ -1,6 +1,6 @@
 # Bug 41: `restore --merge` kept values older than the backup's, in silence
 
-Status: partly fixed
+Status: fixed by [the fourth attempt](merges.md), which replaced the code described here
 
 ## How it showed
 
@@ -99,7 +99,7 @@ An independent reader objected that this shows only that no merge is right in ev
 
 ## The third attempt
 
-It is the second with four changes, and is the present code.
+It is the second with four changes.
 
 - **A merge first saves what it replaces** (`restore/replace.rs`). It finishes a partial backup of those values inside the backup's place, reads each part back, and only then makes its conditional puts. If it cannot write there, it replaces nothing. So a wrong proof now leaves both values, as the bug did.
 - **A survivor's log counts only if all its leaves come from that log.** One with an unfinished copy, or beside a stash, proves nothing. Nor does a stranded handoff. Each entry of the list names the log of its own survivor, and not the group's newest.
@@ -113,7 +113,7 @@ We also killed a survivor under load, corrected 15,000 keys, and wrote about 250
 
 **Cost.** It takes up to 16 KiB in the roster after a recovery, and about 200 bytes for each leader in a status. A link waits up to two seconds for terms after an election. A merge writes into its backup's place, and D69 has an exception.
 
-## What is left
+## What the third attempt left
 
 A leader that fails under load may have logged entries that its group then replaces. Its log is then no prefix of the backup's, just as in the second run of the table above, and only a rollback, which nothing records, tells the two apart.
 There is also no proof before `upgrade finalize`, from `remains`, after 16 elections, for an earlier run of a recovery, or beyond the list's room. The merge then keeps the value and exits with 1. `41-merge-without-a-proof.py` shows that.

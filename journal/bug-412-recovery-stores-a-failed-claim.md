@@ -32,3 +32,7 @@ So one of the three promises must give way. Giving up D54 was bug 452. Giving up
 An independent reader found the argument sound for D54 as it is worded. But the second round would give up less of it than bug 452 did: a claim would be confirmed only once two disks had its commit, and be set back only if both were lost, like a put beside a survivor that lags.
 
 The scripts `known-412-*` are the second run, in formats 8 and 9. `rule11-claim-confirmed-by-the-next-leader` is the first, and differs from it in one key.
+
+## The operator decides
+
+The argument shows that no program can decide, and not that the recovery must guess. It now [lists such keys and waits](merges.md), and the case is in the fault model. The scripts of the second run are now `rule11-failed-claim-*`, and `fault-model/412-failed-claim-waits-for-the-operator.py` stages it on real processes.

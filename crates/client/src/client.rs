@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
-use rightlink_core::admin::{AdminReply, AdminRequest};
+use rightlink_core::admin::{AdminReply, AdminRequest, recovery};
 use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Nonce, Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
@@ -334,6 +334,23 @@ impl Client {
         time: rightlink_core::TimeOfDay,
     ) -> Result<(), Error> {
         self.call(Op::from(&AdminRequest::RaiseRevisionBase { past, time })).await.map(drop)
+    }
+
+    /// Makes a request of a group whose keys a recovery has rebuilt. It exists for `rightlink restore --merge`.
+    #[doc(hidden)]
+    pub async fn ask_group(
+        &self,
+        group: rightlink_tree::GroupId,
+        request: recovery::GroupRequest,
+    ) -> Result<recovery::RecoveryReply, Error> {
+        let request = AdminRequest::Recover(recovery::RecoveryRequest::Live(group, request));
+        let Outcome::Admin(reply) = self.call(Op::from(&request)).await?.outcome else {
+            return Err(mismatch(false));
+        };
+        match rightlink_core::codec::decode(&reply) {
+            Ok(AdminReply::Recovery(reply)) => Ok(reply),
+            _ => Err(mismatch(false)),
+        }
     }
 
     /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.

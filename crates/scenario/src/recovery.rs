@@ -6,9 +6,9 @@ use std::time::Duration;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::recovery::{Failure, Waivers};
+use rightlink_protocol::recovery::{Doubtful, Failure, Waivers};
 use rightlink_sim::world::World;
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::GroupId;
 
 use crate::line::Line;
 use crate::stage::Stage;
@@ -41,15 +41,6 @@ impl Stage {
         let said = list(&self.world.status(World::run_for)?).join(" ");
         let words = line.expectation().ok_or_else(|| malformed("an expectation is missing"))?;
         said.contains(words).then_some(()).ok_or_else(|| Flop::Unmet(format!("status says: {said}")))
-    }
-
-    /// `salvaged-logs => N` demands that the roster lists N runs of leaves that a merge may replace.
-    pub fn require_salvaged_logs(&mut self, line: &mut Line<'_>) -> Result<()> {
-        let runs = self.world.roster().salvages().overlapping(&Fences::all()).count();
-        if line.expectation() != Some(&runs.to_string()) {
-            return Err(Flop::Unmet(format!("{runs} runs are listed")));
-        }
-        Ok(())
     }
 
     /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys.
@@ -94,7 +85,14 @@ impl Stage {
 
     /// Runs the command beside any that is under way, and returns how it ended. Without `waits`, it only begins.
     pub fn accept_loss(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
-        let (groups, machines, waivers) = self.arguments(line)?;
+        let (groups, machines, mut waivers) = self.arguments(line)?;
+        waivers.doubtful = match line.option("doubtful") {
+            None | Some("keep") => Some(Doubtful::Keep),
+            Some("drop") => Some(Doubtful::Drop),
+            Some("unsaid") => None,
+            Some(_) => return Err(malformed("`doubtful` is `keep`, `drop` or `unsaid`")),
+        };
+        self.world.withhold_word(waivers.doubtful.is_none());
         self.world.begin_rival_recovery(&groups, &machines, waivers);
         self.await_run(line, waits)
     }

@@ -160,7 +160,6 @@ impl Stage {
             verb @ ("fork" | "begin-fork") => seen = self.fork(&mut line, verb == "fork")?,
             "replace-left-behind" => self.world.replace_left_behind()?,
             "save-remains" => seen = Some(self.save_remains(&mut line)?),
-            "salvaged-logs" => self.require_salvaged_logs(&mut line)?,
             "discard-history" => self.discard_history(&mut line)?,
             "note-advice" => self.note_advice(&mut line)?,
             "drain" => {

@@ -159,7 +159,22 @@ impl Serialize for Key {
 
 impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
-        <&[u8]>::deserialize(deserializer).map(Key::from)
+        deserializer.deserialize_bytes(KeyVisitor)
+    }
+}
+
+/// Unlike that of `&[u8]`, it also takes bytes that are not borrowed, as at the start of a struct with tagged fields.
+struct KeyVisitor;
+
+impl serde::de::Visitor<'_> for KeyVisitor {
+    type Value = Key;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a key")
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Key, E> {
+        Ok(Key::from(bytes))
     }
 }
 

@@ -16,6 +16,25 @@ impl Revision {
     /// What clients are shown for a record that was written in format 7. No write is given it.
     pub const OF_FORMAT_7: Revision = Revision(1);
 
+    const STEP_OF_SALVAGE: u64 = 1024;
+
+    /// Whether it is one of those that, from format 10 on, go only to what a recovery or a merge stores.
+    #[inline]
+    pub fn is_of_salvage(self) -> bool {
+        self.0.is_multiple_of(Revision::STEP_OF_SALVAGE)
+    }
+
+    /// Returns the next revision that is [of a salvage](Revision::is_of_salvage).
+    pub fn next_of_salvage(self) -> Revision {
+        Revision(self.next().0.next_multiple_of(Revision::STEP_OF_SALVAGE))
+    }
+
+    /// Returns the next revision that is not.
+    #[inline]
+    pub fn next_of_write(self) -> Revision {
+        if self.next().is_of_salvage() { self.next().next() } else { self.next() }
+    }
+
     pub fn next(self) -> Revision {
         Revision(self.0 + 1)
     }

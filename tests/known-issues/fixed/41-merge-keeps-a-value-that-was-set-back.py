@@ -3,7 +3,8 @@ the older one.
 
 With `elections`, the group has other leaders after the survivor has stopped. With `follow`, a backup that began before those gets
 the newer value as an increment. `prune` then prunes it. `large` sets 5,000 more keys back, and `fork` recovers by a fork.
-With `unwritable` the merge can save nothing, and so must replace nothing.
+With `unwritable` the merge can save nothing, and so must replace nothing. With `unfinalized` it must list the key, and replace it
+on the operator's word.
 """
 
 # passes
@@ -13,6 +14,7 @@ With `unwritable` the merge can save nothing, and so must replace nothing.
 # passes: large
 # passes: fork
 # passes: unwritable
+# passes: unfinalized
 
 import os
 import re
@@ -102,14 +104,16 @@ with Site() as site:
     if "unwritable" in sys.argv:
         merge = ["unshare", "--mount", "sh", "-c", 'mount --bind -o ro "$0" "$0" && exec "$@"', place, *merge]
     show(merged := subprocess.run(merge, capture_output=True, text=True))
+    if "unfinalized" in sys.argv:
+        if merged.returncode != 1 or 'cluster: "old"  backup: "new"' not in merged.stdout:
+            judge(True, "the key was not listed")
+        show(merged := site.cli("restore", place, "--merge", "--doubtful", "replace"))
     if merged.returncode > 1:
         give_up(merged.stderr)
     value = site.cli("get", "0/1/P").stdout.strip()
-    if "unfinalized" in sys.argv and value not in ("old", "new"):
-        give_up(f"the key read {value!r}, which is not the known bug")
     insist("delete", "0/1/P")
     for saved in Path(place).glob("replaced-*"):
-        site.cli("restore", saved, "--merge", "--partial")
+        site.cli("restore", saved, "--merge", "--partial", "--undelete")
     found = merged.returncode, value, site.cli("get", "0/1/P").stdout.strip(), "could not be saved" in merged.stderr
     judge(
         found != ((1, "old", "", True) if "unwritable" in sys.argv else (0, "new", "old", False)),

@@ -1,4 +1,5 @@
-"""A conditional put is confirmed, and is on the disk of the one machine that survives. The recovery must keep it.
+"""A conditional put is confirmed, and is on the disk of the one machine that survives. The recovery must keep it, if need be
+on the operator's word, and must not serve the earlier value before that.
 
 In the control the put has no condition.
 """
@@ -34,8 +35,8 @@ with Site() as site:
     site.start(leader, third)
 
     def recovered():
-        if command := site.advice():
-            site.cli(*command)
+        if (command := site.advice()) and "In doubt" in site.cli(*command).stdout and not site.cli("get", KEY).stdout:
+            site.cli(*command, "--doubtful", "keep")
         return site.cli("get", KEY).stdout.strip()
 
     salvaged = site.until(recovered, "there was no recovery", seconds=60)

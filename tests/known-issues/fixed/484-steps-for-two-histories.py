@@ -80,6 +80,6 @@ with Site(ALL, watermarks=True) as site:
         site.start(machine)
     site.await_restart_check()
     site.until(lambda: not obey(ALL, "(?:vouch|fork)") and site.is_well(), "the advice did not mend the cluster", 120)
-    site.cli("restore", f"{site.dir}/saved", "--merge", check=True)
+    site.cli("restore", f"{site.dir}/saved", "--merge", "--undelete", check=True)
     values = [site.get(key) for key in ("later", "restored")]
     judge(values != ["later", "restored"], f"the keys of the two sides read {values}")

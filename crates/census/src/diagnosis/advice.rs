@@ -198,9 +198,9 @@ fn waivers(census: &Census) -> Waivers {
     census.roster.recovery().map_or_else(Waivers::default, |recovery| {
         let away = recovery.survivors.away(|machine| census.status(machine));
         Waivers {
-            stopped: Vec::new(),
             without: census.addresses(away),
             unreadable: !recovery.unreadable.list.is_empty(),
+            ..Waivers::default()
         }
     })
 }

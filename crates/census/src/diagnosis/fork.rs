@@ -44,7 +44,7 @@ pub(super) fn describe(reason: &str, machines: &[MachineId], waivers: &Waivers, 
 }
 
 /// Returns the flags that give these waivers, each with a space before it.
-pub(super) fn flags(Waivers { stopped, without, unreadable }: &Waivers) -> String {
+pub(super) fn flags(Waivers { stopped, without, unreadable, .. }: &Waivers) -> String {
     let stopped = (!stopped.is_empty()).then(|| format!(" --stopped {}", stopped.join(",")));
     let without = without.iter().map(|address| format!(" --without {address}"));
     stopped.into_iter().chain(without).chain(unreadable.then(|| " --unreadable".into())).collect()

@@ -17,7 +17,7 @@ pub struct Manifest {
     /// In key order. `None` until the backup is finished. A partial backup's parts have [`gaps`], which are
     /// exactly the keys that it left out. A release that knows no partial backups refuses such a manifest.
     pub parts: Option<Vec<Entry>>,
-    /// A backup of a cluster in format 7, or of saved remains, lacks this, and its manifest is of the first format.
+    /// A backup of a cluster in format 7, or of the records that a merge has replaced, lacks this, and its manifest is of the first format.
     #[serde(skip)]
     pub start: Option<Start>,
 }

@@ -9,7 +9,6 @@ use rightlink_tree::{Fences, High};
 
 use super::chain::{Chain, Link};
 use super::layers::divide_records;
-use super::provenance::latest_terms;
 use super::removals::{Causes, Reported, range_set};
 use super::view::{Backup, Stack};
 use super::{Archive, PART_BYTES, Part};
@@ -58,8 +57,7 @@ fn merge(chain: &Chain, links: &[Link], crew: &Crew) -> Result<Link> {
     let mut parts = parts.concat();
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
     let causes = Causes { spared: range_set(spared.iter().flatten()).iter().collect(), ..Causes::default() };
-    let terms = Some(latest_terms(&chain.base, links));
-    let reported = last.reported.clone().map(|reported| Reported { expired: Vec::new(), terms, ..reported });
+    let reported = last.reported.clone().map(|reported| Reported { expired: Vec::new(), ..reported });
     Ok(Link { parts, replaced: Vec::new(), causes, reported, ..last.clone() })
 }
 

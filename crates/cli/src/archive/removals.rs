@@ -14,7 +14,10 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::chain::Link;
-use super::provenance::Terms;
+use rightlink_protocol::base::identity::history::Ending;
+
+/// The last terms of some groups' logs.
+type Terms = std::collections::BTreeMap<rightlink_tree::GroupId, Ending>;
 
 /// Why records of earlier links are no longer in the cluster.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,7 +44,7 @@ pub struct Reported {
     pub expired: Vec<Fences>,
     /// See [`Watch::expired_before`].
     pub expired_before: Option<TimeOfDay>,
-    /// Those of the groups that have had an election since the link before. A base has all.
+    /// Only the release `49cb1986` has a use for this.
     pub terms: Option<Terms>,
 }
 

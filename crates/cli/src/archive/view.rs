@@ -6,16 +6,13 @@ use std::time::{Duration, SystemTime};
 
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::client::feed::Cursor;
-use rightlink_protocol::roster::Salvaged;
 use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
-use super::provenance::Provenance;
 use super::removals::{Exceptions, Fate, Removals, range_set};
 use super::shares::Slot;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
-use crate::bulk::Record;
 use crate::crew::Crew;
 use crate::divide::divide;
 use crate::failure::{Exit, Result};
@@ -146,7 +143,6 @@ pub struct Stack {
     origin: Origin,
     keys: Fences,
     claim: Claim,
-    provenance: Option<Provenance>,
     /// The last link's place in the change feed, unless the backup was made without that.
     cursor: Option<Cursor>,
     pub layers: Vec<Layer>,
@@ -167,7 +163,6 @@ impl Stack {
             origin,
             keys,
             claim: Claim::of(last),
-            provenance: Provenance::of(&chain.base, links),
             cursor: Cursor::decode(&last.cursor).ok(),
             layers,
             removals: Removals::new(&chain.base, links),
@@ -302,6 +297,22 @@ impl View {
         self.stack_at(key).cursor.as_ref().map_or(Revision::NONE, |cursor| cursor.least_unseen(key))
     }
 
+    /// Divides `keys` into ranges that each have one such bound, as far as its shares have them.
+    pub fn complete_below_in(&self, keys: &Fences) -> Vec<(Fences, Revision)> {
+        let divide = |stack: &Stack| match (stack.keys.intersect(keys), &stack.cursor) {
+            (Some(keys), Some(cursor)) => cursor.places(&keys),
+            (keys, _) => Vec::from_iter(keys.map(|keys| (keys, Revision::NONE))),
+        };
+        self.0.iter().flat_map(divide).collect()
+    }
+
+    /// Whether a key that it lacks must have been deleted, if it once had a record. It need not if a leaf was given up, or if it was
+    /// read from one machine's disk, which gives no receipts and may have had another history.
+    pub fn lacks_only_deleted(&self, key: &[u8]) -> bool {
+        let Stack { cursor, claim, .. } = self.stack_at(key);
+        cursor.iter().flat_map(Cursor::receipts).next().is_some() && !claim.exceptions.has_given_up
+    }
+
     /// Whether a write of this key may have expired before the backup read it.
     pub fn may_lack(&self, key: &[u8]) -> bool {
         TimeOfDay::of_key(key)
@@ -314,24 +325,6 @@ impl View {
 
     fn stack_of(&self, range: &Fences) -> &Stack {
         self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share")
-    }
-
-    /// Returns those of these `records` of one range that were read after what was salvaged. A spared
-    /// record is left out, since its last write may have been lost before any link had it.
-    pub fn superseding<'a>(
-        &self,
-        range: &Fences,
-        mut records: Vec<Record<'a>>,
-        salvaged: &Salvaged,
-    ) -> Result<Vec<Record<'a>>> {
-        let stack = self.stack_of(range);
-        records.retain(|(key, _)| !self.may_lack(key) && salvaged.newest < self.complete_below(key));
-        records.retain(|_| stack.provenance.as_ref().is_some_and(|it| it.has_log_of(salvaged)));
-        if !records.is_empty() {
-            let spared = self.read_with_spared(range)?.1;
-            records.retain(|(key, _)| !spared.covers(rightlink_tree::Point::At(key)));
-        }
-        Ok(records)
     }
 
     /// It has none if no share has any of its keys.

@@ -10,7 +10,7 @@ use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{
-    Action, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
+    Action, Doubt, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
@@ -19,11 +19,30 @@ use rightlink_wire::Address;
 
 use crate::clocks::await_clocks;
 use crate::failure::{Exit, Result};
-use crate::output::{count, list, note};
+use crate::notation::Notation;
+use crate::output::{self, count, list, note};
 use crate::wait;
 
 /// How long a silent member of a lost group is waited for. It is also the operator's time to think again.
 const GRACE: Duration = Duration::from_secs(5);
+
+/// What becomes of a survivor's conditional writes that may have failed.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Choice {
+    /// Make them, although their authors may have been told that they failed
+    Keep,
+    /// Leave them out, although they may have been confirmed
+    Drop,
+}
+
+impl From<Choice> for Doubtful {
+    fn from(choice: Choice) -> Doubtful {
+        match choice {
+            Choice::Keep => Doubtful::Keep,
+            Choice::Drop => Doubtful::Drop,
+        }
+    }
+}
 
 /// Gives up the groups, and returns when every key is served again.
 pub async fn run(fleet: &Fleet, groups: Vec<GroupId>, waivers: Waivers) -> Result {
@@ -115,7 +134,7 @@ impl Driver {
                 }
                 Action::Tell(progress) => {
                     self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
-                    tell(&progress);
+                    tell(&progress)?;
                     return Ok(Some(progress));
                 }
                 Action::Finish(Ok(())) => return Ok(None),
@@ -133,8 +152,22 @@ impl Driver {
     }
 }
 
-fn tell(progress: &Progress) {
+fn tell(progress: &Progress) -> Result {
     match progress {
+        Progress::InDoubt(doubts) => {
+            for Doubt { key, written, before } in doubts {
+                output::line(describe_doubt(
+                    key,
+                    [("keep", written.as_deref()), ("drop", before.as_deref())],
+                ))?;
+            }
+        }
+        Progress::Settled { keys, word } => note(format!(
+            "{} the conditional writes of {}. Any values that this gives up stay on the survivors, and `rightlink status` says \
+             how to save them.",
+            if *word == Doubtful::Keep { "Made" } else { "Left out" },
+            count(*keys, "key")
+        )),
         Progress::Silent { machine, grace } => note(format!(
             "{machine} does not answer. Any records that only it holds will be left out of the cluster, even if it returns. \
              Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
@@ -155,8 +188,8 @@ fn tell(progress: &Progress) {
             note(format!("Writes may have been lost in {}, and nowhere else:", count(ranges.len(), "range")));
             ranges.iter().for_each(|range| note(format!("  {}", ScanKey::show_range(range))));
             note(
-                "Afterwards, `rightlink restore DIR --merge --from LOW --to HIGH` adds what a backup has and one of \
-                 these ranges lacks. Without those bounds it also brings back what was deleted elsewhere.",
+                "Afterwards, `rightlink restore DIR --merge --from LOW --to HIGH` brings back the writes and deletes that a backup has \
+                 and one of these ranges lacks. Without those bounds it also brings back what was deleted elsewhere.",
             );
         }
         Progress::Unreadable(keys) => {
@@ -186,6 +219,15 @@ fn tell(progress: &Progress) {
         Progress::Reading { .. } => {}
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }
+    Ok(())
+}
+
+/// Returns the line that lists a key in doubt, with the value that each choice would leave it.
+pub fn describe_doubt(key: &[u8], choices: [(&str, Option<&[u8]>); 2]) -> String {
+    let show = |value| format!("\"{}\"", Notation { hex: false }.show_value(value));
+    let [one, other] =
+        choices.map(|(choice, value)| format!("{choice}: {}", value.map_or("no record".into(), show)));
+    format!("In doubt: {}  {one}  {other}", ScanKey::show_key(key))
 }
 
 fn show_plan(plan: &Plan) {

@@ -26,11 +26,17 @@ pub struct Args {
     /// Give up the leaves that the last run reported as unreadable, if they still are
     #[arg(long)]
     unreadable: bool,
+    /// What becomes of a survivor's conditional writes that may have failed [default: list them, and stop]
+    #[arg(long, value_name = "WHAT")]
+    doubtful: Option<accept_loss::Choice>,
     #[command(flatten)]
     consent: Consent,
 }
 
-pub async fn run(target: &Target, Args { mut machines, without, unreadable, consent }: Args) -> Result {
+pub async fn run(
+    target: &Target,
+    Args { mut machines, without, unreadable, doubtful, consent }: Args,
+) -> Result {
     let mut fleet = target.fleet_of(Vec::new())?.bound_by(&Binding::never());
     if machines.is_empty() {
         machines = target.addresses()?;
@@ -44,7 +50,10 @@ pub async fn run(target: &Target, Args { mut machines, without, unreadable, cons
     accept_loss::require_this_release("a fork", &machines, &fleet)
         .await
         .map_err(|reason| Exit::Refused.because(format!("{reason}. Nothing was changed.")))?;
-    let options = accept_loss::options(machines, Waivers { stopped: Vec::new(), without, unreadable });
+    let options = accept_loss::options(
+        machines,
+        Waivers { stopped: Vec::new(), without, unreadable, doubtful: doubtful.map(Into::into) },
+    );
     let mut driver = Driver::new(Procedure::fork(target.cluster_id()?, ClusterId(rand::random()), options));
     while let Some(progress) = driver.next(&fleet).await? {
         match progress {

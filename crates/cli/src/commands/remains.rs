@@ -9,14 +9,16 @@ use std::time::{Duration, Instant, SystemTime};
 use rightlink_census::Census;
 use rightlink_census::diagnosis::last_copies_on;
 use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
+use rightlink_protocol::admin::merge::Cutoff;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, Position};
+use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
-use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
+use rightlink_tree::{Fences, GroupId, Key, Revision, RowsBuilder, Version};
 use rightlink_wire::Address;
 
 use super::vouch::{ask_status, identify, with_further_shards};
 use crate::archive::layers::part_of;
-use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part};
+use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part, Start};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
 use crate::target::{self, Target};
@@ -52,12 +54,6 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
     // goes over one connection, and the command ends if that is lost.
     let first = ask_status(&fleet, &machine).await?;
-    // An earlier release would give entries of the parcel index as records.
-    if save.is_some() && first.1.is_to_earlier_release() {
-        return Err(Exit::Refused
-            .because(format!("{machine} runs an earlier release. Restart it with this one."))
-            .and("Nothing was changed."));
-    }
     let keeps = |status: &MachineStatus, group: GroupId| {
         status.unsalvaged.contains(&group) || last_copies_on(status, &census).contains(&group)
     };
@@ -113,8 +109,8 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     }
     if save.is_some() && dropped + saved_in_part.len() > 0 {
         note(
-            "For each of those directories, `rightlink restore DIR --merge --partial` adds the keys that the cluster \
-             lacks. That also brings back what has been deleted in their ranges since.",
+            "For each of those directories, `rightlink restore DIR --merge --partial` brings back the writes that a recovery has \
+             lost. Outside its ranges, that adds every key which the cluster lacks, even if it has been deleted since.",
         );
     }
     let Some(mut failure) = failures.into_iter().reduce(|all, next| all.and(&next.message)) else {
@@ -151,6 +147,8 @@ struct Replica<'a> {
 /// What has been written of a replica.
 struct Copied {
     parts: Vec<Entry>,
+    /// The keys that have just the committed writes up to a revision.
+    places: Vec<(Fences, Revision)>,
     /// The leaves that could not be read whole.
     unreadable: Vec<Fences>,
     /// The disk delivered what is sound of all those leaves.
@@ -167,8 +165,11 @@ impl Replica<'_> {
             return Err(Exit::BadInput
                 .because(format!("{} already holds `{name}`. Choose another directory.", dir.display())));
         }
-        let Copied { parts, unreadable, is_responsive } = self.copy(&archive, origin).await?;
-        archive.write_manifest(&Manifest { origin, parts: Some(parts), start: None })?;
+        let Copied { parts, places, unreadable, is_responsive } = self.copy(&archive, origin).await?;
+        let mut cursor = Cursor::new(&[], None);
+        places.iter().for_each(|(keys, complete_to)| cursor.skip_to(keys, complete_to.next()));
+        let start = Start::new(Fences::all(), cursor.encode(), SystemTime::now(), None);
+        archive.write_manifest(&Manifest { origin, parts: Some(parts), start: Some(start) })?;
         let parts = archive.finished()?.parts.unwrap_or_default();
         parts
             .iter()
@@ -193,7 +194,7 @@ impl Replica<'_> {
     async fn copy(&mut self, archive: &Archive, origin: Origin) -> Result<Copied> {
         let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
         let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
-        let mut is_responsive = true;
+        let (mut is_responsive, mut places) = (true, Vec::<(Fences, Revision)>::new());
         while let Some(from) = cursor {
             let RecoveryReply::Remnants { mut remnants, unreadable: damaged, next } =
                 self.read(&from).await?
@@ -205,7 +206,17 @@ impl Replica<'_> {
                 is_responsive = is_responsive && self.read_sound_parts(leaf, &mut remnants).await.is_ok();
             }
             remnants.sort_by(|one, other| one.fences.low.cmp(&other.fences.low));
-            for Remnant { fences, records, .. } in remnants {
+            for Remnant { fences, records, ext, .. } in remnants {
+                // A merge must not go by the revision of a write that may never have been committed.
+                let Cutoff { complete_to, newest } = ext.cutoff.unwrap_or_default();
+                if ext.cutoff.is_some() && newest == complete_to {
+                    match places.last_mut() {
+                        Some((keys, own)) if *own == newest && keys.high.is(&fences.low) => {
+                            keys.high = fences.high.clone()
+                        }
+                        _ => places.push((fences.clone(), newest)),
+                    }
+                }
                 let is_over =
                     |part: &mut Part| bytes >= PART_BYTES || part.fences.high.key() != Some(&fences.low);
                 if let Some(part) = open.take_if(is_over) {
@@ -216,7 +227,9 @@ impl Replica<'_> {
                 let mut rows = RowsBuilder::default();
                 for (record, value) in records.iter().filter_map(|record| Some((record, record.value?))) {
                     rows.push(record.key, value);
-                    part.revisions.push(record.public_revision());
+                    part.revisions.push(
+                        Some(record.public_revision()).filter(|&it| it <= complete_to).unwrap_or_default(),
+                    );
                 }
                 bytes += rows.bytes();
                 part.fences.high = fences.high;
@@ -226,7 +239,7 @@ impl Replica<'_> {
             cursor = next;
         }
         parts.extend(open.map(|part| archive.write_part(0, &part)).transpose()?.map(|part| part.entry));
-        Ok(Copied { parts, unreadable, is_responsive })
+        Ok(Copied { parts, places, unreadable, is_responsive })
     }
 
     /// Adds to `remnants` the writes that lie beside the damaged pages of a leaf.
@@ -240,7 +253,12 @@ impl Replica<'_> {
             };
             let records = part.changes();
             rest = wanted.without(&keys).next();
-            remnants.push(Remnant { fences: keys, version: Version::default(), records: records.into() });
+            remnants.push(Remnant {
+                fences: keys,
+                version: Version::default(),
+                records: records.into(),
+                ext: Default::default(),
+            });
         }
         Ok(())
     }

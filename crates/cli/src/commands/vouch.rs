@@ -40,6 +40,9 @@ pub struct Args {
     /// Give up the leaves that the last run of the recovery reported as unreadable, if they still are
     #[arg(long, requires = "accept_loss")]
     unreadable: bool,
+    /// What becomes of a survivor's conditional writes that may have failed [default: list them, and stop]
+    #[arg(long, value_name = "WHAT", requires = "accept_loss")]
+    doubtful: Option<super::accept_loss::Choice>,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -47,7 +50,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
     target.require_id(&fleet).await?;
     if !args.accept_loss.is_empty() {
         fleet.await_any(fleet.seeds()).await;
-        let waivers = Waivers { stopped: args.stopped, without: args.without, unreadable: args.unreadable };
+        let waivers = Waivers {
+            stopped: args.stopped,
+            without: args.without,
+            unreadable: args.unreadable,
+            doubtful: args.doubtful.map(Into::into),
+        };
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;
     }

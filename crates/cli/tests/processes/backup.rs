@@ -391,8 +391,7 @@ async fn a_restore_speaks_of_retention_and_leaves_the_setting_alone() {
 
     cluster.run("set retention 1h --depots 17 --yes").succeeds();
     until("it expired", || cluster.run("scan").succeeds().lines().count() == 1).await;
-    let said = cluster.run(&format!("restore {path}")).stderr;
-    assert!(said.contains("Left out 1 record that had already expired"), "{said}");
+    cluster.run(&format!("restore {path}")).fails(1, "Left out 1 record that had already expired");
     cluster.run("set retention off").succeeds();
     let said = cluster.run(&format!("restore {path}")).stderr;
     assert!(said.contains("had a retention of 99years"), "{said}");

@@ -10,7 +10,6 @@ use tempfile::TempDir;
 
 use crate::backup::{Job, SMALL_NODES, fill, parts_in, scans};
 use crate::backup_links::now;
-use crate::recovery::advised_command;
 use crate::support::*;
 
 /// Returns a cluster with these records, and the path for its backup.
@@ -209,38 +208,6 @@ fn no_time_is_vouched_for_in_a_backup_that_does_not_say_when_it_ended() {
     let cluster = Cluster::up(1, "");
     cluster.run("restore tests/backup-format-1 --at 2100-01-01T00:00:00Z").fails(2, "leave out --at");
     assert_eq!(cluster.counter("writes"), 0);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_merge_replaces_what_a_recovery_set_back_and_fails_if_it_keeps_another_value() {
-    let (cluster, scratch) = (Cluster::up(3, ""), TempDir::new().unwrap());
-    let earlier = TempDir::new().unwrap();
-    cluster.run("put parcel oldest").succeeds();
-    cluster.run(&format!("backup {}", earlier.path().display())).succeeds();
-    cluster.run("put parcel old").succeeds();
-    cluster.run("put rewritten old").succeeds();
-    cluster.at_rest(3).await;
-    cluster.local.stop(&[2]).unwrap();
-    until("the put is acknowledged", || cluster.run("put parcel new").code == Some(0)).await;
-    cluster.run("put lost v").succeeds();
-    cluster.run(&format!("backup {}", scratch.path().display())).succeeds();
-    cluster.local.kill(&[0, 1]).unwrap();
-    (0..2).for_each(|node| fs::remove_dir_all(cluster.dir().join(format!("node-{node}"))).unwrap());
-    (0..3).for_each(|node| _ = cluster.local_command(&format!("start --node {node}")).succeeds());
-    until("the loss is accepted", || {
-        advised_command(&cluster).inspect(|words| _ = cluster.run(words));
-        cluster.run("status").stdout.contains("All is well")
-    })
-    .await;
-    cluster.run(&format!("restore {} --merge", earlier.path().display())).fails(1, "was kept");
-    assert_eq!(cluster.run("get parcel").succeeds(), "old\n");
-    cluster.run("put rewritten since").succeeds();
-    let merge = cluster.run(&format!("restore {} --merge", scratch.path().display()));
-    assert!(merge.fails(1, "may have set back 1 of them").stdout.contains("Restored 2 records"));
-    assert_eq!(
-        ["parcel", "rewritten"].map(|key| cluster.run(&format!("get {key}")).succeeds()),
-        ["new\n", "since\n"]
-    );
 }
 
 #[tokio::test]

@@ -150,7 +150,7 @@ async fn expired_records_are_refused_for_exactly_as_long_as_the_retention_is_set
     cluster.run(&format!("backup {backup}")).succeeds();
     cluster.run("delete --from 0 --yes").succeeds();
     cluster.run("set retention 30d --depots 1-8 --yes").succeeds();
-    let restored = cluster.run(&format!("restore {backup}")).fails(0, "Left out 2 records").stdout;
+    let restored = cluster.run(&format!("restore {backup}")).fails(1, "Left out 2 records").stdout;
     assert!(restored.starts_with("Restored 2 records") && !restored.contains("already had"), "{restored}");
     assert_eq!(count(), 2);
 }

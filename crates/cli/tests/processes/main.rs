@@ -39,6 +39,7 @@ mod interrupted_readers;
 mod keys;
 mod late_commands;
 mod late_writes;
+mod merges;
 mod monitoring;
 mod naming;
 mod old_releases;

@@ -74,6 +74,18 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
     assert_eq!(advised_command(&cluster), None);
 }
 
+/// Merges each backup in `saved`, and returns what that lists. Those are the writes beside a damaged page, and the last
+/// ones, which a killed machine does not know to be committed.
+fn merge_taking_doubts(cluster: &Cluster, saved: &std::path::Path) -> String {
+    let merge = |backup: std::io::Result<fs::DirEntry>| {
+        let words = format!("restore {} --merge --partial", backup.unwrap().path().display());
+        let listed = cluster.run(&words).stdout;
+        cluster.run(&format!("{words} --doubtful replace")).succeeds();
+        listed
+    };
+    fs::read_dir(saved).unwrap().map(merge).collect()
+}
+
 fn keys() -> impl Iterator<Item = String> {
     (0..40).map(|n| format!("parcel-{n}"))
 }
@@ -115,9 +127,7 @@ async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_comman
     cluster.run(&format!("remains {address} --groups 999 --discard")).fails(3, "no unsalvaged replica");
     cluster.run(&format!("remains {}", advice.replace("DIR", saved.to_str().unwrap()))).succeeds();
     assert_eq!(cluster.status()["unsalvaged"], serde_json::json!([]));
-    for backup in fs::read_dir(&saved).unwrap() {
-        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
-    }
+    assert!(merge_taking_doubts(&cluster, &saved).matches("In doubt").count() <= 2);
     for key in keys() {
         assert_eq!(cluster.run(&format!("get {key}")).succeeds().trim(), "scanned");
     }
@@ -201,9 +211,7 @@ async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved(
     });
     let (advice, saved) = (advice.await, cluster.dir().join("saved"));
     cluster.run(&format!("remains {}", advice.replace("DIR", saved.to_str().unwrap()))).fails(1, "left out");
-    for backup in fs::read_dir(&saved).unwrap() {
-        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
-    }
+    assert!(merge_taking_doubts(&cluster, &saved).contains("In doubt: parcel "));
     assert_eq!(cluster.run("get parcel").succeeds().trim(), "scanned");
 }
 
@@ -309,9 +317,7 @@ async fn a_damaged_page_of_one_group_does_not_keep_remains_from_saving_the_next(
     until("status reports both replicas", || cluster.run("status").stdout.contains(&remains)).await;
     let saved = cluster.dir().join("saved");
     let ran = cluster.run(&format!("{remains} --save {}", saved.display())).fails(1, "left out");
-    for backup in fs::read_dir(&saved).unwrap() {
-        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
-    }
+    merge_taking_doubts(&cluster, &saved);
     for key in ["parcel-2-late", "the-last-key"] {
         assert_eq!(cluster.run(&format!("get {key}")).succeeds().trim(), "scanned");
     }

@@ -4,6 +4,7 @@
 //! machine themselves, so that what they report does not depend on any one.
 
 mod counters;
+pub mod merge;
 mod naming;
 mod nodes;
 mod receipts;
@@ -280,8 +281,10 @@ impl AdminRequest {
             Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
         ) || matches!(
             self,
-            AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
-                | AdminRequest::AwaitQuorum(_)
+            AdminRequest::Recover(RecoveryRequest::Live(
+                _,
+                GroupRequest::List(Listing::Extents(..) | Listing::ForMerge { .. })
+            )) | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }

@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Revision, Version};
 use serde::{Deserialize, Serialize};
 
+use super::merge::{Cutoff, Mending, MergePage, Rebuilt};
 use crate::base::dated::TimeOfDay;
+use crate::base::extension::extension;
 use crate::base::identity::history::{Ending, History};
 use crate::base::raft::Position;
 use crate::roster::{Applicant, Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
@@ -48,6 +51,27 @@ pub enum RecoveryRequest {
     Adopted(Vec<(Fences, Version)>),
     /// The same as `SoundPart`, for a replica that `Remains` has read. It may have another history than its group.
     SoundPartOfRemains(GroupId, Fences),
+    /// Reads a page of the [doubts](Doubt) of this machine's own replica of a lost group, from this key on. It is answered in format 9 too.
+    Doubts(GroupId, Key),
+    /// Has that replica apply the rest of its log, with or without those writes. If it `saves`, it stashes what the other choice would give.
+    Settle { group: GroupId, word: Doubtful, saves: bool },
+}
+
+/// A key that a survivor's conditional write would change, which the survivor does not know to be committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Doubt {
+    pub key: Key,
+    /// The value that the write gives it, if it is a put.
+    pub written: Option<Bytes>,
+    /// The value that it has without, if it has one that can be read.
+    pub before: Option<Bytes>,
+}
+
+/// What to do with a write that may not be its key's latest, or may not have been committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doubtful {
+    Keep,
+    Drop,
 }
 
 /// A request of `rightlink fork`. Its connection names no cluster, since the machines may be in several.
@@ -111,6 +135,8 @@ pub enum GroupRequest {
     List(Listing),
     /// The leader does this only if it cannot read the leaf.
     Revert(Reversion),
+    /// Needs format 10.
+    Mend(Mending),
 }
 
 /// A log entry that replaces the records of a damaged leaf with those that could be read.
@@ -176,9 +202,26 @@ pub struct Adoption {
 
 /// A node that a recovery has built.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NewNode {
     pub header: Header,
     pub contents: Contents,
+    #[serde(skip)]
+    pub ext: NewNodeExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct NewNodeExt for NewNode {
+        /// A leaf has this from format 10 on.
+        1 => pub rebuilt: Option<Rebuilt>,
+    }
+}
+
+impl NewNode {
+    pub fn new(header: Header, contents: Contents) -> NewNode {
+        NewNode { header, contents, ext: NewNodeExt::default() }
+    }
 }
 
 /// What a new leaf or a new interior node holds.
@@ -197,15 +240,28 @@ pub enum Listing {
     Nodes(Level, Fences),
     /// Its leaves with their records, including those that it has let go of.
     Leaves(Fences),
+    /// A [`MergePage`]. Needs format 10.
+    ForMerge { keys: Fences, with_records: bool },
 }
 
 /// A leaf, or a part of one, as some replica last had it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Remnant {
     pub fences: Fences,
     /// A key's version rises whenever it changes group, so this orders the remnants of different groups.
     pub version: Version,
     pub records: Arc<Records>,
+    #[serde(skip)]
+    pub ext: RemnantExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct RemnantExt for Remnant {
+        /// It has this from format 10 on.
+        1 => pub cutoff: Option<Cutoff>,
+    }
 }
 
 /// The answers that say more than "done". `next` is where the keys of the next page begin.
@@ -234,12 +290,22 @@ pub enum RecoveryReply {
     Incomplete,
     History(History),
     Candidate(Box<Candidate>),
-    /// From format 9 on: all the nodes were adopted just now, and their records have revisions from `first` to `last`.
+    /// Only the release `49cb1986` sends this, in place of `Done`.
     Adopted {
         first: Revision,
         last: Revision,
     },
     Clock(TimeOfDay),
+    Doubts {
+        doubts: Vec<Doubt>,
+        next: Option<Key>,
+    },
+    ForMerge(Box<MergePage>),
+    /// So many of a [`Mending`]'s changes were made.
+    Mended {
+        stored: u64,
+        removed: u64,
+    },
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

@@ -193,7 +193,7 @@ extension! {
         50 => pub lacks_witnessed: Option<Position>,
         /// The silent machines outside the group for which it waits, since its disk may be an image.
         51 => pub awaited_witnesses: Vec<MachineId>,
-        /// It is halted, and a recovery would read only what its log has written: no leaves of an unfinished copy or of a stash.
+        /// Only the release `49cb1986` sets this.
         141 => pub has_only_its_log: bool,
         /// Its counter of revisions, from format 10 on.
         142 => pub last_revision: rightlink_tree::Revision,

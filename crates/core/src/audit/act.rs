@@ -128,6 +128,7 @@ impl Act {
             | Note(..)
             | NoteSalvage(..)
             | Adopted(_)
+            | Settle { .. }
             | Live(_, GroupRequest::Fence(_) | GroupRequest::Adopt(_)) => Act::AcceptLoss(Vec::new()),
             Live(group, GroupRequest::Revert(reversion)) => Act::GiveUp(*group, reversion.keys.clone()),
             &Discard(group) => Act::Discard(me, group),
@@ -135,7 +136,8 @@ impl Act {
                 Act::Fork { from: roster.id_to_leave(), to: new.cluster }
             }
             Fork(ForkRequest::Inspect | ForkRequest::ReadClock)
-            | Live(_, GroupRequest::List(_))
+            | Live(_, GroupRequest::List(_) | GroupRequest::Mend(_))
+            | Doubts(..)
             | Remains(..)
             | OlderCopy(..)
             | SoundPart(..)

@@ -39,6 +39,7 @@ impl Roster {
         }
         if format >= Format::V10 {
             self.forget_laggards();
+            self.ext.salvages = Default::default();
         }
         if self.electorate().is_none() {
             self.appoint_all();

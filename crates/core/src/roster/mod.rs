@@ -70,7 +70,7 @@ pub use self::identity::loss::{Lineage, Loss, LossExt, Recovery, RecoveryNumber,
 use self::identity::origin::Origin;
 pub use self::identity::receipt_key::ReceiptKey;
 use self::identity::receipt_key::ReceiptKeyEntry;
-pub use self::identity::salvages::{Salvaged, Salvages};
+use self::identity::salvages::Salvages;
 pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use self::revision_base::RevisionBase;

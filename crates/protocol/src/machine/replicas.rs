@@ -302,8 +302,7 @@ impl Replicas {
     }
 
     pub fn statuses(&self, env: &Env) -> Vec<ReplicaStatus> {
-        let has_stash = self.iter().any(Replica::is_stash);
-        self.shown(env).map(|replica| replica.status(has_stash, env)).collect()
+        self.shown(env).map(|replica| replica.status(env)).collect()
     }
 
     /// Brings the replica of a lost group up to date from the stashes, before a recovery reads it.

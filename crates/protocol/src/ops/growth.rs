@@ -30,6 +30,7 @@ impl Command<'_> {
             | Command::Index(IndexCommand::Store(..))
             | Command::TakeOver { .. }
             | Command::Adopt(_)
+            | Command::Mend(_)
             | Command::Revert(_) => Growth::Records,
             // Sealing deletes the rows of hundreds of leaves.
             Command::Write { value: None, .. } | Command::SealSegment(_) => Growth::Tombstones,

@@ -21,12 +21,13 @@ use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
 pub use self::growth::Growth;
-use self::identity::recover;
+use self::identity::{mend, recover};
 pub use self::proposals::{Offset, Probe, Proposals};
 pub use self::records::logged::{LoggedWrite, Target, WriteEffect};
 use self::records::{clear_in_place, expire, logged};
 use self::tree::{handoff, merge, post, retire, seal, split};
 use crate::admin::Counters;
+use crate::admin::merge::Mending;
 use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
@@ -115,6 +116,8 @@ pub enum Command<'a> {
     /// A write that came through a proxy, whether it is conditional, and the [digest](records::digest) of its request. It needs
     /// format 10. [`commands`] reads it as [`Command::Logged`].
     Proxied(#[serde(borrow)] LoggedWrite<'a>, bool, WriteDigest),
+    /// Needs format 10.
+    Mend(Mending),
 }
 
 #[cfg(test)]
@@ -215,6 +218,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             state.ledger.ext.indexed.owe(Fences::all(), Revision::NONE);
             recover::revert(reversion, at, state)
         }
+        Command::Mend(mending) => mend::apply(&mending, at, state),
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Activate(format) => activate::apply(format, state),
         Command::RaiseDate(now, incarnations) => {

@@ -11,7 +11,7 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::link::Link;
-use super::{Consent, Doubtful, ForkPlan, Plan, RunId, fork, revert, steps};
+use super::{Consent, Doubt, Doubtful, ForkPlan, Plan, RunId, fork, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::roster::Ranges;
 use crate::{ClusterId, Time, TimeOfDay};
@@ -45,6 +45,8 @@ pub struct Waivers {
     pub without: Vec<Address>,
     /// The leaves that an earlier run has reported as unreadable, if they still are.
     pub unreadable: bool,
+    /// What becomes of the survivors' conditional writes that may have failed.
+    pub doubtful: Option<Doubtful>,
 }
 
 /// What the caller must do before it polls again.
@@ -71,13 +73,17 @@ pub enum Progress {
     Forgetful { machine: Address, grace: Duration },
     /// The groups were given up by a recovery that has ended. These keys may have lost writes in the last few.
     AlreadyOver(Vec<Ranges>),
-    /// The run is about to rely on what these machines give it, and the caller must end it if one runs an earlier release. Those
-    /// give entries of the parcel index as records, and drop an unfinished copy. Nothing has been changed unless it `has_begun`.
+    /// The run is about to rely on what these machines give it, and the caller must end it if one runs an earlier release. That
+    /// would give conditional writes that may have failed. Nothing has been changed unless it `has_begun`.
     Reading { machines: Vec<Address>, has_begun: bool },
     /// The run is about to carry this out. Nothing has been changed yet.
     Planned(Plan),
     /// The lost groups are retired for good, and this group is to take their keys.
     Retired { successor: GroupId },
+    /// A survivor has conditional writes of these keys, and does not know whether they were committed.
+    InDoubt(Vec<Doubt>),
+    /// The operator's word has been applied to so many such keys.
+    Settled { keys: u64, word: Doubtful },
     /// These keys were the lost groups'. Writes to them may have been lost, and writes to no others.
     AtRisk(Vec<Fences>),
     /// The latest leaf for these keys cannot be read, so they stay refused.

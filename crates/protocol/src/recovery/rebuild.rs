@@ -5,8 +5,9 @@
 //! interior node needs to have survived. Each new node is complete when the successor adopts it, and serves at once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet, Records, Revision, Version};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
@@ -14,9 +15,11 @@ use super::salvage::{Salvage, SalvagedLeaf, Source, TIME_TO_REREAD};
 use super::{
     Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
 };
+use crate::Format;
+use crate::admin::merge::{Cutoff, Rebuilt};
 use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, AdminRequest, Position};
-use crate::roster::{Finding, Ranges, Recovery, Salvaged, Salvages};
+use crate::roster::{Finding, Ranges, Recovery, Roster};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -33,6 +36,8 @@ pub struct Rebuild<'a> {
     pub machines: &'a [Address],
     pub recovery: &'a Recovery,
     pub successor: GroupId,
+    /// The roster from before this run, and one that has recorded it.
+    pub rosters: [&'a Roster; 2],
     pub groups: &'a BTreeMap<GroupId, Fenced>,
     /// The operator gives up the leaves that an earlier run has reported as unreadable, if they still are.
     pub may_give_up: bool,
@@ -47,8 +52,6 @@ type Extents = BTreeMap<Key, Fact>;
 #[derive(Default)]
 struct Tally {
     records: u64,
-    /// What each log entry has adopted, if it is of one known log.
-    salvaged: Vec<Salvaged>,
     /// The runs of leaves that were adopted, with the versions that they had.
     adopted: Vec<(Fences, Version)>,
     /// Until the last reading, the keys that are left to a later one.
@@ -92,7 +95,7 @@ impl Rebuild<'_> {
             _ = self.keep_progress(&tally, &below).await;
             return Err(obstacle);
         }
-        self.announce_adopted(&tally).await?;
+        self.announce_adopted(&tally).await;
         self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
         self.note_unreadable(&tally).await?;
@@ -215,10 +218,8 @@ impl Rebuild<'_> {
             }
             let stays_a_gap = is_passed_over || !is_found;
             let size = overhead(fences) + records.bytes();
-            // The nodes of one adoption are neighbours, and of one log.
-            let is_apart =
-                stays_a_gap || nodes.last().is_some_and(|last: &SalvagedLeaf| last.log != leaf.log);
-            if bytes > 0 && (is_apart || bytes + size > self.piece_bytes) {
+            // The nodes of one adoption are neighbours.
+            if bytes > 0 && (stays_a_gap || bytes + size > self.piece_bytes) {
                 self.adopt_leaves(std::mem::take(&mut nodes), extents, tally).await?;
                 bytes = 0;
             }
@@ -241,8 +242,7 @@ impl Rebuild<'_> {
             self.note(Finding::Unfound(version, Ranges::covering(unfound.clone()))).await?;
         }
         for fences in unfound {
-            let header = self.header(Level::LEAF, fences, extents);
-            self.adopt(vec![NewNode { header, contents: Contents::Records(Default::default()) }]).await?;
+            self.adopt(vec![self.leaf(&fences, Arc::default(), Some(Cutoff::default()), extents)]).await?;
         }
         Ok(())
     }
@@ -280,7 +280,7 @@ impl Rebuild<'_> {
                 (children[0].fences.low.clone(), children[children.len() - 1].fences.high.clone());
             let mut header = self.header(level, Fences { low, high }, extents);
             header.is_root = may_be_root && header.fences == Fences::all();
-            NewNode { header, contents: Contents::Children(children) }
+            NewNode::new(header, Contents::Children(children))
         };
         let (mut children, mut bytes, mut cursor) = (Vec::new(), 0, Some(gap.low.clone()));
         while let Some(low) = cursor.take() {
@@ -330,42 +330,49 @@ impl Rebuild<'_> {
         Header { level, fences, version, right, is_root: false }
     }
 
+    /// Returns a new leaf. From format 10 on it says which writes its records show, for a later [merge](super::merge).
+    fn leaf(
+        &self,
+        keys: &Fences,
+        records: Arc<Records>,
+        cutoff: Option<Cutoff>,
+        extents: &Extents,
+    ) -> NewNode {
+        let mut leaf =
+            NewNode::new(self.header(Level::LEAF, keys.clone(), extents), Contents::Records(records));
+        let [before, now] = self.rosters;
+        let resumed_at = now.revision_base();
+        // Damaged pages may have had any write.
+        let cutoff = cutoff.unwrap_or(Cutoff { complete_to: Revision::NONE, newest: resumed_at });
+        let has_lost_before = before.was_at_risk(keys)
+            || self.recovery.successors.iter().any(|group| self.recovery.lost.contains(group));
+        let earlier_loss_below = if has_lost_before { before.revision_base() } else { Revision::NONE };
+        leaf.ext.rebuilt =
+            (now.format() >= Format::V10).then_some(Rebuilt { cutoff, resumed_at, earlier_loss_below });
+        leaf
+    }
+
     async fn adopt_leaves(
         &self,
         leaves: Vec<SalvagedLeaf>,
         extents: &Extents,
         tally: &mut Tally,
     ) -> Attempt<()> {
-        let node = |leaf: &SalvagedLeaf| NewNode {
-            header: self.header(Level::LEAF, leaf.fences.clone(), extents),
-            contents: Contents::Records(leaf.records.clone()),
-        };
-        let reply = self.adopt(leaves.iter().map(node).collect()).await?;
+        let node = |leaf: &SalvagedLeaf| self.leaf(&leaf.fences, leaf.records.clone(), leaf.cutoff, extents);
+        self.adopt(leaves.iter().map(node).collect()).await?;
         for SalvagedLeaf { fences, version, .. } in &leaves {
             version.iter().for_each(|version| tally.note_adopted(fences, version.of_run()));
-        }
-        if let AdminReply::Recovery(RecoveryReply::Adopted { first, last }) = reply
-            && let Some(log) = leaves[0].log
-        {
-            let keys =
-                Fences { low: leaves[0].fences.low.clone(), ..leaves[leaves.len() - 1].fences.clone() };
-            let newest = leaves.iter().map(|leaf| leaf.records.newest_revision()).max().unwrap_or_default();
-            tally.salvaged.push(Salvaged::new(keys, log, newest, first..=last));
         }
         Ok(())
     }
 
-    /// Tells the machines what has been adopted, and the roster too, for a later merge from a backup.
-    async fn announce_adopted(&self, tally: &Tally) -> Attempt<()> {
+    /// Tells the machines what has been adopted.
+    async fn announce_adopted(&self, tally: &Tally) {
         for runs in tally.adopted.chunks(RUNS_PER_REQUEST) {
             // A machine that misses this only keeps a needless stash.
             let request = AdminRequest::Recover(RecoveryRequest::Adopted(runs.into()));
             self.link.ask(self.machines.iter().map(|to| (to.clone(), request.clone())).collect()).await;
         }
-        if tally.salvaged.is_empty() {
-            return Ok(());
-        }
-        self.note(Finding::Salvaged(Salvages::of(tally.salvaged.clone()))).await
     }
 
     async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<AdminReply> {
@@ -386,7 +393,7 @@ impl Rebuild<'_> {
         let unfound_part =
             |keys: Fences| tally.unfound.iter().filter_map(move |unfound| unfound.intersect(&keys));
         self.fill_with_nothing(tally.unreadable.iter().flat_map(unfound_part).collect(), extents).await?;
-        self.announce_adopted(tally).await?;
+        self.announce_adopted(tally).await;
         if tally.has_gaps { self.note_unreadable(tally).await } else { Ok(()) }
     }
 

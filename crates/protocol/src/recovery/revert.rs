@@ -15,6 +15,7 @@ use std::slice;
 use rightlink_tree::{Fences, GroupId, High};
 use rightlink_wire::{Address, node_address};
 
+use super::Doubtful;
 use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
 use super::salvage::TIME_TO_REREAD;
 use super::sound_parts::SoundParts;
@@ -30,13 +31,6 @@ pub struct Consent {
     /// What the laggards cannot read of their older copy is given up too, although that error may pass.
     pub without_laggards: bool,
     pub doubtful: Option<Doubtful>,
-}
-
-/// What to do with a record that can be read, but that a damaged page may have replaced or deleted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Doubtful {
-    Keep,
-    Drop,
 }
 
 /// Reverts the unreadable leaves of `group` within `keys` to what the `holders` and the `laggards` can read of them.

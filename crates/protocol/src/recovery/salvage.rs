@@ -21,8 +21,8 @@ use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
 use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
+use crate::admin::merge::Cutoff;
 use crate::admin::{AdminReply, Position};
-use crate::base::identity::history::Prefix;
 use crate::storage::overlay;
 
 /// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf unreadable.
@@ -30,9 +30,8 @@ pub const TIME_TO_REREAD: Duration = Duration::from_secs(3);
 
 /// A place where leaves without an owner may be found.
 pub enum Source {
-    /// This machine's replica of a lost group, whose log ends at this position. The prefix names that log, if the replica has
-    /// no leaves from elsewhere.
-    Survivor(Address, GroupId, Option<Prefix>, Position),
+    /// This machine's replica of a lost group, whose log ends at this position.
+    Survivor(Address, GroupId, Position),
     /// A live group that let go of leaves, and never heard that the lost group had taken them.
     Giver(GroupId),
 }
@@ -62,8 +61,8 @@ pub struct SalvagedLeaf {
     pub is_found: bool,
     /// That leaf's version, if it was read whole.
     pub version: Option<Version>,
-    /// The log that has written all of that leaf, if it is known.
-    pub log: Option<(GroupId, Prefix)>,
+    /// Which writes the records show, if that is known.
+    pub cutoff: Option<Cutoff>,
 }
 
 /// A leaf that a source has, or a part of one.
@@ -133,9 +132,9 @@ impl<'a> Salvage<'a> {
         });
         self.damaged_on = unreadable.iter().copied().find(|source| matches!(source, Source::Survivor(..)));
         let unreadable_in = unreadable.into_iter().map(Source::group).collect();
-        let (source, latest) =
-            latest_of_group.into_values().max_by_key(|(_, remnant)| remnant.version).unzip();
-        let log = source.and_then(Source::log);
+        let latest =
+            latest_of_group.into_values().map(|(_, remnant)| remnant).max_by_key(|remnant| remnant.version);
+        let cutoff = latest.and_then(|remnant| remnant.ext.cutoff);
         let version = latest.map(|remnant| remnant.version);
         let is_found = latest.is_some();
         let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
@@ -146,7 +145,7 @@ impl<'a> Salvage<'a> {
                 reader.pieces.pop_front();
             }
         }
-        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, is_found, version, log }))
+        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, is_found, version, cutoff }))
     }
 
     /// Reads the writes that lie beside the damaged pages of the leaf which was returned last, and has these `keys`. Returns
@@ -176,7 +175,7 @@ impl<'a> Salvage<'a> {
                 unreadable_in: Vec::new(),
                 is_found: true,
                 version: None,
-                log: None,
+                cutoff: None,
             });
         }
         if parts.iter().any(|part| !part.records.is_empty()) {
@@ -219,11 +218,6 @@ impl Source {
         *group
     }
 
-    fn log(&self) -> Option<(GroupId, Prefix)> {
-        let Source::Survivor(_, group, log, _) = *self else { return None };
-        Some((group, log?))
-    }
-
     /// Whether both are survivors that hold the same. They must be of one group.
     fn has_same_log_as(&self, other: &Source) -> bool {
         matches!((self, other), (Source::Survivor(.., one), Source::Survivor(.., other)) if one == other)
@@ -232,7 +226,7 @@ impl Source {
     /// The call that reads a page of this source's leaves.
     fn call<'a>(&'a self, machines: &'a [Address], keys: Fences) -> Call<'a> {
         match *self {
-            Source::Survivor(ref machine, group, _, last_logged) => {
+            Source::Survivor(ref machine, group, last_logged) => {
                 Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys, last_logged))
             }
             Source::Giver(group) => {

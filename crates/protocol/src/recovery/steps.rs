@@ -11,7 +11,8 @@ use super::plan::{Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
 use super::{
-    Failure, Fence, Fenced, GroupRequest, Options, Progress, RecoveryReply, RecoveryRequest, Waivers, plan,
+    Failure, Fence, Fenced, GroupRequest, Options, Progress, RecoveryReply, RecoveryRequest, Waivers, doubts,
+    plan,
 };
 use crate::Format;
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
@@ -63,15 +64,14 @@ impl Run {
 
         let (mut sources, endings) = self.survivors(&recovery, &roster).await?;
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
-        sources.extend(stranded.clone().map(|(&group, _)| Source::Giver(group)));
-        let givers = stranded.flat_map(|(&group, _)| roster.members_of(group)).copied();
-        self.link.tell(Progress::Reading { machines: self.view.names(givers), has_begun: true }).await;
+        sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         self.note_salvage(&recovery, &sources, endings).await?;
         let rebuild = Rebuild {
             link: &self.link,
             machines: &self.machines,
             recovery: &recovery,
             successor,
+            rosters: [&self.view.roster, &roster],
             groups: &groups,
             may_give_up: self.waivers.unreadable,
             fanout: roster.settings.fanout as usize,
@@ -211,9 +211,12 @@ impl Run {
 
         let mut replicas: Vec<_> = recovery.lost.iter().flat_map(|&group| view.replicas(group)).collect();
         replicas.sort_by_key(|(_, replica)| Reverse(replica.last_logged));
+        let unapplied = replicas.iter().filter(|(_, replica)| replica.has_unapplied);
+        let unapplied =
+            Vec::from_iter(unapplied.map(|(machine, replica)| (view.address(*machine), replica.group)));
+        doubts::settle(&self.link, &unapplied, self.waivers.doubtful).await?;
         let source = |(machine, replica): (_, &ReplicaStatus)| {
-            let log = replica.ending.as_ref().filter(|_| replica.ext.has_only_its_log).map(Ending::whole);
-            Source::Survivor(view.address(machine), replica.group, log, replica.last_logged)
+            Source::Survivor(view.address(machine), replica.group, replica.last_logged)
         };
         let mut endings = BTreeMap::new();
         for (_, replica) in &replicas {
@@ -232,7 +235,7 @@ impl Run {
     ) -> Attempt<()> {
         let newest = |group| {
             let logs = survivors.iter().filter_map(|source| match *source {
-                Source::Survivor(_, lost, _, last_logged) if lost == group => Some(last_logged),
+                Source::Survivor(_, lost, last_logged) if lost == group => Some(last_logged),
                 _ => None,
             });
             (group, logs.max().unwrap_or_default())

@@ -55,7 +55,7 @@ pub fn committed(
 
 /// The leader that proposed the entry has a waiter for each command, and answers it with the state just after that one.
 /// Only their order pairs them, so a mistake would give some client the answer to another's write.
-fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+pub fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
     let mut waiters =
         leader.as_mut().and_then(|leader| leader.take_waiters(index, encoded.len())).map(Vec::into_iter);
     let (position, prefix) = (core.consensus.applied(), core.consensus.applied_prefix());
@@ -77,11 +77,12 @@ fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&mut 
         ops::prefetch(&commands, &mut core.state);
         for command in commands.drain(..) {
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
+            core.has_new_condition |= matches!(&command, Command::Logged(write) if write.is_conditional);
             let last_revision = core.state.ledger.last_revision();
             let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
             if let (Some(leader), Some(coming)) = (&mut leader, coming) {
-                leader.tail.after_write(coming, core.state.ledger.last_revision());
+                leader.tail.after_write(coming, &core.state.ledger);
             }
             if let (Some(leader), Some(waiters)) = (&mut leader, &mut waiters) {
                 let waiter = waiters.next().expect("an entry has more commands than waiters");

@@ -20,8 +20,8 @@ const RUN_BYTES_SHOWN: usize = 16 << 10;
 const TERMS_SHOWN: usize = 16;
 
 impl Replica {
-    /// Describes a replica whose machine may also keep a [stash](super::identity::stash).
-    pub fn status(&self, is_beside_stash: bool, env: &Env) -> ReplicaStatus {
+    /// Describes the replica for operators.
+    pub fn status(&self, env: &Env) -> ReplicaStatus {
         let Core { consensus, state, .. } = &self.core;
         let leads = self.outlook(env) == LeaderStatus::Leading;
         let oldest_handoff = state.ledger.handoffs.outgoing().first();
@@ -74,6 +74,7 @@ impl Replica {
             repair: self.repair_status(env),
             ext: crate::admin::ReplicaStatusExt {
                 lacks_witnessed: unmet.map(|receipt| receipt.position),
+                has_only_its_log: false,
                 last_revision: Some(state.ledger.last_revision())
                     .filter(|_| env.format() >= crate::Format::V10)
                     .unwrap_or_default(),
@@ -81,9 +82,6 @@ impl Replica {
                     true => Vec::new(),
                     false => self.receipt_check.overdue(&self.core, env),
                 },
-                has_only_its_log: self.is_halted()
-                    && !is_beside_stash
-                    && state.staged.fetched_leaves().next().is_none(),
             },
         }
     }

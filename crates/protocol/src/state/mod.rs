@@ -9,6 +9,7 @@ mod incoming;
 mod index;
 pub(crate) mod leaves;
 mod progress;
+mod rebuilt;
 mod removals;
 mod sessions;
 mod staged;
@@ -28,6 +29,7 @@ pub use self::leaves::node::{
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
 pub use self::progress::Progress;
+pub use self::rebuilt::RebuiltRanges;
 pub use self::removals::{Cause, PassedNotes, RemovalNotes};
 pub use self::sessions::{Attempt, Ending, Growth, Revoked, Scope, Sessions, Verdict, WriteDigest};
 pub use self::staged::{Phase, Staged, Staging};
@@ -82,6 +84,9 @@ extension! {
         61 => pub entries_lost_in: IndexBuild,
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
+        40 => pub rebuilt: RebuiltRanges,
+        /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
+        41 => pub committed: Option<(Index, Revision)>,
     }
 }
 
@@ -105,7 +110,19 @@ impl GroupMeta {
     /// Takes the revision for a change that is being applied. In format 7 there is none.
     #[inline]
     pub fn next_revision(&mut self) -> Revision {
-        self.ext.advance_revisions(self.last_revision().next());
+        self.ext.advance_revisions(self.revision_after(self.last_revision()));
+        self.ext.last_revision
+    }
+
+    /// Returns the revision of the change that follows the one with `revision`.
+    #[inline]
+    pub fn revision_after(&self, revision: Revision) -> Revision {
+        if self.format() >= Format::V10 { revision.next_of_write() } else { revision.next() }
+    }
+
+    /// Takes the revision for what a recovery or a merge stores. It needs format 10.
+    pub fn next_revision_of_salvage(&mut self) -> Revision {
+        self.ext.advance_revisions(self.last_revision().next_of_salvage());
         self.ext.last_revision
     }
 

@@ -43,6 +43,8 @@ pub struct Runs {
     read: Vec<(Bytes, Bytes)>,
     /// The keys that had no owner when some run rebuilt them.
     rebuilt: RangeSet,
+    /// See [`World::withhold_word`].
+    withholds_word: bool,
     /// The empty machines that wait for a fork, each with the cluster that its flag names.
     pub(super) spares: Vec<(Applicant, ClusterId)>,
 }
@@ -149,12 +151,20 @@ impl World {
         self.begin_run(Procedure::accept_loss(groups.to_vec(), self.options(through, waivers)));
     }
 
+    /// Says whether later runs go without `--doubtful keep`, which is otherwise given unless their waivers say `drop`.
+    pub fn withhold_word(&mut self, withholds: bool) {
+        self.recovery.withholds_word = withholds;
+    }
+
     /// Returns the options of the next run.
     pub(super) fn options(&self, through: &[MachineId], waivers: Waivers) -> Options {
         Options {
             id: RunId((self.recovery.latest + 1) * RUN_ID_STEP),
             seeds: through.iter().map(|machine| self.hosts[machine].address.clone()).collect(),
-            waivers,
+            waivers: Waivers {
+                doubtful: waivers.doubtful.or((!self.recovery.withholds_word).then_some(Doubtful::Keep)),
+                ..waivers
+            },
             grace: self.setup.recovery_grace,
             piece_bytes: self.setup.limits.piece_bytes,
         }

@@ -12,11 +12,11 @@ use rightlink_census::Census;
 use rightlink_protocol::Format;
 use rightlink_tree::{Fences, Key};
 
+use super::contents;
 use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
 use super::hold::Hold;
 use super::links::{decode, explain};
-use super::{contents, terms};
 use crate::archive::removals::{Exceptions, Reported};
 use crate::archive::shares::Slot;
 use crate::archive::tip::Tip;
@@ -196,8 +196,7 @@ impl FullCopy<'_> {
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let start =
-            manifest.start.map(|start| conclude(start, &readings, origin, self.target)).transpose()?;
+        let start = manifest.start.map(|start| conclude(start, &readings, origin)).transpose()?;
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start })?
             .parts
@@ -213,7 +212,7 @@ impl FullCopy<'_> {
 }
 
 /// Returns how a backup goes on whose parts were read in this way, and that ends now.
-fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Target) -> Result<Start> {
+fn conclude(mut start: Start, readings: &[Reading], origin: Origin) -> Result<Start> {
     start.ended = SystemTime::now();
     // The first link must not obey a delete that came before a page was read. The page may have later records.
     let mut cursor = decode(&start.cursor)?;
@@ -224,9 +223,8 @@ fn conclude(mut start: Start, readings: &[Reading], origin: Origin, target: &Tar
     if readings.iter().all(|reading| reading.is_reported) {
         let expired_before = origin.retention.map(|span| wall_clock::now().earlier_by(span));
         start.exceptions.iter_mut().for_each(|exceptions| exceptions.dated_before = expired_before);
-        // They are asked for last, since the copy may have been resumed after a rollback.
-        let terms = Some(block_on(async { Ok(terms::ask(&start.cursor, None, &target.fleet()?).await) })?);
-        (start.watch, start.reported) = (None, Some(Reported { expired: Vec::new(), expired_before, terms }));
+        (start.watch, start.reported) =
+            (None, Some(Reported { expired: Vec::new(), expired_before, terms: None }));
     }
     Ok(start)
 }

@@ -16,11 +16,11 @@ use rightlink_wire::ChangePage;
 use super::follow::INTERVAL;
 use super::headway::Headway;
 use super::hold::Hold;
-use super::{reported, terms};
+use super::reported;
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
-use crate::archive::removals::{Exceptions, Reported};
+use crate::archive::removals::Exceptions;
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::archive::{Origin, Stored};
@@ -299,7 +299,7 @@ impl<'a> Linker<'a> {
         let Link { origin, number, point, .. } = self.tip.link;
         self.is_outdated = true;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
-        let (causes, reported) = (reported::causes(&pages), self.report(&pages, &cursor).await);
+        let (causes, reported) = (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
         let first = (self.becomes_exact && complete_to.is_some())
             .then_some(Exceptions { dated_before: reported.expired_before, has_given_up: false });
         let exceptions = self.tip.link.exceptions.or(first);
@@ -334,14 +334,6 @@ impl<'a> Linker<'a> {
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)
-    }
-
-    /// Returns what the cluster reports for the next link, which has these pages and this cursor.
-    async fn report(&self, pages: &[ChangePage], cursor: &[u8]) -> Reported {
-        let last = &self.tip.link;
-        let has_terms = last.reported.as_ref().is_some_and(|reported| reported.terms.is_some());
-        let terms = terms::ask(cursor, has_terms.then_some(&last.cursor), &self.fleet).await;
-        Reported { terms: Some(terms), ..reported::expiry_after(last, pages) }
     }
 }
 

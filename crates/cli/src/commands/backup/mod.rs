@@ -8,7 +8,6 @@ mod hold;
 mod links;
 mod report;
 mod reported;
-mod terms;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;

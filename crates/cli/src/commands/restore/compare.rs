@@ -1,7 +1,7 @@
 //! A part of a backup, laid beside what a cluster holds between the same fences.
 
 use rightlink_client::{Client, Scan};
-use rightlink_tree::{Key, Point, RangeSet};
+use rightlink_tree::Key;
 
 use crate::archive::Part;
 use crate::bulk::Record;
@@ -14,9 +14,7 @@ pub struct Difference<'a> {
     pub lacking: Vec<Record<'a>>,
     /// The first of the cluster's keys that the part has not, or has with another value.
     pub stranger: Option<Key>,
-    /// The part's records whose keys the cluster has with other values, in order.
-    pub differing: Vec<Record<'a>>,
-    /// What to say of those.
+    /// The part's keys that the cluster has with other values.
     pub conflicts: Conflicts,
 }
 
@@ -26,33 +24,21 @@ pub struct Conflicts {
     pub count: u64,
     /// The lowest and the highest of them.
     pub span: Option<(Key, Key)>,
-    /// How many of them lie where a recovery may have set records back.
-    pub at_risk: u64,
 }
 
 impl Conflicts {
-    fn of(key: &[u8], at_risk: &RangeSet) -> Conflicts {
-        Conflicts {
-            count: 1,
-            span: Some((key.into(), key.into())),
-            at_risk: at_risk.covers(Point::At(key)).into(),
-        }
+    fn of(key: &[u8]) -> Conflicts {
+        Conflicts { count: 1, span: Some((key.into(), key.into())) }
     }
 
     pub fn add(&mut self, more: Conflicts) {
         self.count += more.count;
-        self.at_risk += more.at_risk;
         let spans = self.span.take().into_iter().chain(more.span);
         self.span = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
     }
 }
 
-pub async fn compare<'a>(
-    part: &'a Part,
-    at_risk: &RangeSet,
-    client: &Client,
-    crew: &Crew<'_>,
-) -> Result<Difference<'a>> {
+pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Result<Difference<'a>> {
     let (mut saved, mut difference) = (part.records().peekable(), Difference::default());
     let mut scan = Scan::of(&part.fences);
     loop {
@@ -62,8 +48,7 @@ pub async fn compare<'a>(
             let saved = saved.next_if(|&(saved, _)| saved == key);
             if saved != Some((key, value)) {
                 difference.stranger.get_or_insert_with(|| key.into());
-                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key, at_risk)));
-                difference.differing.extend(saved);
+                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key)));
             }
         }
         let Some(cursor) = page.cursor else { break };

@@ -177,7 +177,7 @@ impl Cluster {
         }
     }
 
-    fn groups(&self) -> Vec<GroupId> {
+    pub fn groups(&self) -> Vec<GroupId> {
         let status = self.status();
         let groups = status["group_details"].as_array().unwrap().iter();
         groups.map(|group| GroupId(group["group"].as_u64().unwrap() as u32)).collect()

@@ -93,6 +93,11 @@ impl Cursor {
         pieces.for_each(|(_, piece)| piece.since = change(piece.since));
     }
 
+    /// Returns the least revision that the reader has yet to see, for each part of these keys.
+    pub fn places(&self, keys: &Fences) -> Vec<(Fences, Revision)> {
+        self.divide(keys).into_iter().map(|(keys, piece)| (keys, piece.since)).collect()
+    }
+
     pub fn range(&self) -> &Fences {
         &self.range
     }

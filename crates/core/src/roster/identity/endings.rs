@@ -108,7 +108,7 @@ impl Roster {
 mod tests {
     use std::collections::BTreeMap;
 
-    use rightlink_tree::{Fences, Revision, Version};
+    use rightlink_tree::{Fences, Version};
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request};
 
     use super::*;
@@ -118,7 +118,7 @@ mod tests {
     use crate::base::identity::history::History;
     use crate::base::raft::Position;
     use crate::roster::identity::loss;
-    use crate::roster::{Applicant, Change, Draft, Ranges, RunId, Salvaged, Salvages};
+    use crate::roster::{Applicant, Change, Draft, Ranges, RunId};
     use crate::{ClusterId, Index, MachineId, Start, Term};
 
     fn roster_of_one() -> Roster {
@@ -276,9 +276,6 @@ mod tests {
             recovery.lost.extend(&lost);
             recovery.survivors = codec::decode(&codec::encode(&survivors)).unwrap();
         }
-        let salvaged =
-            |n| Salvaged::new(keys(n), (lost[0], Prefix::default()), Revision(2), Revision(3)..=Revision(4));
-        roster.ext.salvages = Salvages::of((0..2000).map(salvaged).collect());
         roster.settings.revoked.extend((0..4096).map(|n| format!("scanner-{n:08}")));
         roster.recoveries.remains.note_lost(&lost);
         roster.publish(&roster_of_one(), Default::default());

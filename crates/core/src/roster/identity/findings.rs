@@ -24,7 +24,7 @@ pub enum Finding {
     Unreadable(Ranges),
     /// The keys for which the run found no leaf, and is about to make empty ones of this version.
     Unfound(Version, Ranges),
-    /// What the run has had adopted. It needs format 9.
+    /// Only the release `49cb1986` sends this.
     Salvaged(Salvages),
 }
 

@@ -178,6 +178,11 @@ impl Roster {
         &self.recoveries.at_risk
     }
 
+    /// Whether a recovery that has ended may have lost writes of these keys.
+    pub fn was_at_risk(&self, keys: &Fences) -> bool {
+        self.rebuilt_since(Version::default()).flatten().any(|range| range.overlaps(keys))
+    }
+
     /// Returns, for each recovery that may have ended since a leaf had this `version`, the keys that it may have rebuilt.
     /// Those that the roster has forgotten count as one that rebuilt all keys.
     pub fn rebuilt_since(&self, version: Version) -> impl Iterator<Item = &[Fences]> {
@@ -249,7 +254,6 @@ impl Roster {
 
     /// Gives the open recovery to this run, and opens one if there is none.
     pub(crate) fn open_recovery(&mut self, run: RunId) -> &mut Recovery {
-        // With a wrong clock, this run's successor may give new writes the revisions that salvaged records had before.
         self.ext.salvages = Default::default();
         let runs = &mut self.recoveries.lineage.runs;
         runs.extend((runs.last() != Some(&run)).then_some(run));

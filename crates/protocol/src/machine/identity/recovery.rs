@@ -3,6 +3,7 @@
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{FailureKind, Outcome};
 
+use crate::Format;
 use crate::admin::{AdminReply, Position};
 use crate::base::identity::history::History;
 use crate::env::Env;
@@ -12,7 +13,7 @@ use crate::machine::replicas::Replicas;
 use crate::message::query::Ask;
 use crate::ops::identity::recover;
 use crate::persist::{LogRecord, Unread};
-use crate::recovery::{RecoveryReply, RecoveryRequest};
+use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 use crate::replica::Replica;
 use crate::roster::{Change, Roster};
 
@@ -24,6 +25,22 @@ impl Machine {
             RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
             RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
             RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
+            RecoveryRequest::Live(
+                _,
+                GroupRequest::Mend(_) | GroupRequest::List(Listing::ForMerge { .. }),
+            ) if self.env.format() < Format::V10 => {
+                return Err(invalid("a merge by revisions needs format 10"));
+            }
+            RecoveryRequest::Doubts(group, from) => {
+                let doubts =
+                    survivor(group, &mut self.replicas, &self.env)?.read_doubts(&from, &mut self.env);
+                Sequel::Reply(AdminReply::Recovery(doubts.ok_or_else(still_reading)?))
+            }
+            RecoveryRequest::Settle { group, word, saves } => {
+                let replica = survivor(group, &mut self.replicas, &self.env)?;
+                replica.settle(word, saves, &mut self.env).ok_or_else(still_reading)?;
+                Sequel::Reply(AdminReply::Done)
+            }
             RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
             RecoveryRequest::Note(run, finding) => {
                 Sequel::Search(Ask::Roster(Change::NoteRecovery(run, finding)))
@@ -154,10 +171,24 @@ impl Machine {
         if !replica.is_halted() && !self.env.roster.has_removed_group(group) {
             replica.keep(&mut self.env);
         }
-        let busy =
-            || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
-        replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
+        if replica.awaits_word(&self.env) {
+            return Err(invalid(format!(
+                "this machine has conditional writes of group {group} that may have failed. Run the command again, with this release"
+            )));
+        }
+        replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(still_reading)
     }
+}
+
+/// Returns the machine's replica of a group that a recovery is about to salvage.
+fn survivor<'a>(group: GroupId, replicas: &'a mut Replicas, env: &Env) -> Result<&'a mut Replica, Outcome> {
+    let replica = replicas.get_mut(group).filter(|_| env.roster.is_salvaging(group));
+    let replica = replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
+    if replica.is_halted() { Ok(replica) } else { Err(still_reading()) }
+}
+
+fn still_reading() -> Outcome {
+    Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group")
 }
 
 /// Whether an operator may save or discard the replica. A drained machine cannot know whether any member is left to dismiss it.

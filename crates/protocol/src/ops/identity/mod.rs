@@ -1,4 +1,5 @@
 //! A group's part in a recovery from a lost majority.
 
+pub(crate) mod mend;
 pub(crate) mod preview;
 pub mod recover;

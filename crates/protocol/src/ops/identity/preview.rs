@@ -54,6 +54,7 @@ fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) 
             }
         },
         Command::LetGo(run, _) => nodes.overlapping(run.level, &run.fences).collect(),
+        Command::Mend(mending) => nodes.overlapping(Level::LEAF, &mending.keys).collect(),
         Command::SealSegment(seal) => nodes.overlapping(Level::LEAF, &seal.fences).collect(),
         Command::Merge(merge) => {
             let (level, low) = merge.node();

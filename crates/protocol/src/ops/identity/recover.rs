@@ -6,12 +6,13 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, High, LeafRevisions, Level, Point};
+use rightlink_tree::{Fact, Fences, High, LeafRevisions, Level, Point, Revision};
 use rightlink_wire::{FailureKind, Outcome};
 
-use super::preview;
+use super::{mend, preview};
 use crate::admin::AdminReply;
-use crate::admin::recovery::{SOUND_PART_BYTES, SoundPart, end_of_part};
+use crate::admin::merge::Cutoff;
+use crate::admin::recovery::{RemnantExt, SOUND_PART_BYTES, SoundPart, end_of_part};
 use crate::base::dated::TimeOfDay;
 use crate::base::identity::history::History;
 use crate::base::planted::planted;
@@ -80,8 +81,7 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
     if !planted!(KeepWriteIdsAfterLoss) {
         state.ledger.sessions.raise_floor(recovery.first_stamp());
     }
-    let (first, mut is_repeat) = (state.ledger.last_revision().next(), false);
-    for (position, NewNode { header, contents }) in nodes.into_iter().enumerate() {
+    for (position, NewNode { header, contents, ext }) in nodes.into_iter().enumerate() {
         let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
         if is_above_root || state.nodes.overlapping(header.level, &header.fences).next().is_some() {
             if state
@@ -90,7 +90,6 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
                 .is_some_and(|own| own.encloses(&header.fences))
             {
                 // This request was sent twice, and the node may have been written to since.
-                is_repeat = true;
                 continue;
             }
             return superseded();
@@ -98,17 +97,24 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
         state.nodes.note(if header.is_root { Moment::RootRebuilt } else { Moment::NodeRebuilt });
         let duties =
             Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
-        state.nodes.insert(Node { duties, ..build(header, contents, at, &mut state.ledger) });
-    }
-    let last = state.ledger.last_revision();
-    if state.ledger.format() >= Format::V9 && !is_repeat && first <= last {
-        return reply(RecoveryReply::Adopted { first, last });
+        if let Some(rebuilt) = ext.rebuilt {
+            state.ledger.ext.rebuilt.set(header.fences.clone(), rebuilt);
+        }
+        let node = build(header, contents, ext.rebuilt.is_some(), at, &mut state.ledger);
+        state.nodes.insert(Node { duties, ..node });
     }
     Applied::Done(AdminReply::Done.into())
 }
 
 /// Makes a node of what was salvaged. Its records may be older than some that clients have seen, so they get a new revision.
-fn build(header: rightlink_tree::Header, contents: Contents, at: Index, ledger: &mut GroupMeta) -> Node {
+/// If a merge `may_replace` them, it is one that no write has.
+fn build(
+    header: rightlink_tree::Header,
+    contents: Contents,
+    may_replace: bool,
+    at: Index,
+    ledger: &mut GroupMeta,
+) -> Node {
     match contents {
         Contents::Children(children) => Node::new(header, Body::Interior(children.into()), at),
         Contents::Records(records) => {
@@ -116,7 +122,8 @@ fn build(header: rightlink_tree::Header, contents: Contents, at: Index, ledger: 
                 ledger.ext.activate(Format::V8);
                 revisions::leap_past(records.newest_revision(), ledger);
             }
-            let revision = ledger.next_revision();
+            let revision =
+                if may_replace { ledger.next_revision_of_salvage() } else { ledger.next_revision() };
             let body = Body::Leaf(Leaf::new(records.with_revision(revision).into()));
             let mut leaf = Node::new(header, body, at).with_revisions(LeafRevisions::of_erasure(revision));
             let undated = records.iter().filter(|record| TimeOfDay::of_key(record.key).is_none());
@@ -172,7 +179,7 @@ pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Ap
         split::half_split(&key, std::slice::from_ref(cut), at, nodes);
     }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
-    let reverted = build(header, Contents::Records(reversion.records), at, ledger);
+    let reverted = build(header, Contents::Records(reversion.records), false, at, ledger);
     ledger.note_removal(Cause::GiveUp, reverted.fences());
     nodes.insert(Node { duties, leaving, ..reverted });
     Applied::Done(AdminReply::Done.into())
@@ -233,6 +240,7 @@ pub fn list(
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
+        Listing::ForMerge { keys, with_records } => mend::read(keys, *with_records, state, env)?,
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
             match page_of_leaves(keys, is_salvage, is_lost, state, env) {
@@ -328,7 +336,7 @@ fn page_of_leaves(
     let ahead = (LEAVES_PER_PAGE * spare_reads).div_ceil(MAX_HUNG_READS);
     read_ahead_by(ahead, nodes.overlapping(Level::LEAF, keys), &mut env.storage.pages);
     let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
-    let mut unreadable = Vec::new();
+    let (mut unreadable, has_cutoffs) = (Vec::new(), env.format() >= Format::V10);
     for passed in 0..LEAVES_PER_PAGE {
         let Some(open) = rest.as_ref().filter(|_| room > 0) else { break };
         let Some(mut fences) =
@@ -364,7 +372,8 @@ fn page_of_leaves(
                     env.roster.parcel_index(),
                 ));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
-                remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
+                let ext = RemnantExt { cutoff: has_cutoffs.then(|| cutoff_of(leaf, ledger)) };
+                remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records, ext });
             }
             Err(unread) if is_lost(&env.storage.pages, unread) => unreadable.push(fences.clone()),
             Err(unread) if passed == 0 => return Err(unread),
@@ -375,7 +384,22 @@ fn page_of_leaves(
     Ok(RecoveryReply::Remnants { remnants, unreadable, next: rest.map(|rest| rest.low) })
 }
 
-fn reply(reply: RecoveryReply) -> Applied {
+/// Returns which writes a leaf has that is read for a salvage.
+fn cutoff_of(leaf: &Node, ledger: &GroupMeta) -> Cutoff {
+    let (index, committed) = ledger.ext.committed.unwrap_or((leaf.changed_at, ledger.last_revision()));
+    let newest = leaf.ext.revisions.newest;
+    let complete_to = if ledger.ext.removals.within(Cause::GiveUp, leaf.fences()).next().is_some() {
+        Revision::NONE
+    } else if leaf.leaving || leaf.changed_at > index {
+        // Another group may have written its keys since, by a counter that has passed only the leaf's own revisions.
+        committed.min(newest)
+    } else {
+        committed
+    };
+    Cutoff { complete_to, newest: newest.max(complete_to) }
+}
+
+pub(super) fn reply(reply: RecoveryReply) -> Applied {
     Applied::Done(AdminReply::Recovery(reply).into())
 }
 
@@ -416,7 +440,7 @@ mod tests {
     fn adopt_a_leaf(recovery: RecoveryNumber, state: &mut GroupState) {
         let mut records = Records::default();
         records.insert(Record::new(b"undated", Some(b"")));
-        let leaf = NewNode { header: Header::root(Level::LEAF), contents: Contents::Records(records.into()) };
+        let leaf = NewNode::new(Header::root(Level::LEAF), Contents::Records(records.into()));
         adopt(Adoption { recovery, nodes: vec![leaf] }, Index(10), state);
     }
 

@@ -17,5 +17,5 @@ pub mod revisions;
 pub mod revocations;
 pub mod summary;
 pub mod tail;
-mod unapplied;
+pub(crate) mod unapplied;
 pub mod write;

@@ -19,7 +19,7 @@ use crate::Time;
 use crate::base::planted::planted;
 use crate::ops::index::IndexCommand;
 use crate::ops::{Command, LoggedWrite, WriteEffect};
-use crate::state::Nodes;
+use crate::state::{GroupMeta, Nodes};
 
 /// Together these hold about two seconds of a group that takes 50,000 inserts a second.
 const BLOCKS: usize = 8;
@@ -124,14 +124,15 @@ impl Tail {
     }
 
     /// Keeps a write that has been applied, unless it took no revision, as a retry does.
-    pub fn after_write(&mut self, coming: Coming<'_>, last_revision: Revision) {
+    pub fn after_write(&mut self, coming: Coming<'_>, ledger: &GroupMeta) {
+        let last_revision = ledger.last_revision();
         match coming {
             Coming::One(_, before) | Coming::Rows(_, before) if before == last_revision => {}
             Coming::One(change, _) if change.value.is_none() && planted!(FeedIgnoresDeletes) => {}
             Coming::One(change, _) => self.push(change, last_revision),
             Coming::Rows(mut rows, mut revision) => {
                 while let Some(row) = Record::unpack(rows) {
-                    (rows, revision) = (&rows[row.packed_len()..], revision.next());
+                    (rows, revision) = (&rows[row.packed_len()..], ledger.revision_after(revision));
                     self.push(row, revision);
                 }
                 assert_eq!(revision, last_revision, "each row takes one revision");
@@ -335,7 +336,9 @@ mod tests {
             }
             let (key, is_put) = (key(&mut rng), rng.u8(..4) > 0);
             let coming = Coming::One(Record::new(&key, is_put.then_some(value)), Revision(last));
-            tail.after_write(coming, Revision(last + 1));
+            state.ledger.ext.activate(crate::Format::NEWEST);
+            state.ledger.ext.advance_revisions(Revision(last + 1));
+            tail.after_write(coming, &state.ledger);
             latest.insert(key, (Revision(last + 1), is_put));
         }
         assert!(served > 300 && declined > 100 && tail.blocks.len() == BLOCKS, "{served} {declined}");

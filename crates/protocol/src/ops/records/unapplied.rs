@@ -37,6 +37,12 @@ impl Unapplied {
                     keys.iter().for_each(|key| self.freed.mark(only(key), at))
                 }
                 Command::Revert(reversion) => self.taken.mark(reversion.keys, at),
+                Command::Mend(mending) => {
+                    for change in mending.changes.iter() {
+                        if change.value.is_some() { &mut self.taken } else { &mut self.freed }
+                            .mark(only(change.key), at);
+                    }
+                }
                 _ => {}
             }
         }

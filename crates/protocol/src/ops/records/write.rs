@@ -32,7 +32,9 @@ pub fn apply(
     };
     let ending = match change {
         None => Ending::Kept,
-        Some(_) if attempt.wants_revision => Ending::Revised(state.ledger.last_revision().next()),
+        Some(_) if attempt.wants_revision => {
+            Ending::Revised(state.ledger.revision_after(state.ledger.last_revision()))
+        }
         Some(_) => Ending::Written,
     };
     let verdict = state.ledger.sessions.admit(attempt, key, &ending);

@@ -10,9 +10,9 @@ use rightlink_wire::Outcome;
 use crate::base::identity::history::Prefix;
 use crate::env::Env;
 use crate::ops::identity::recover;
-use crate::recovery::Listing;
+use crate::recovery::{Doubtful, Listing};
 use crate::replica::snapshot::Intake;
-use crate::replica::{Core, Replica, apply};
+use crate::replica::{Core, Replica};
 use crate::roster::{RecoveryNumber, is_roster_group};
 
 /// The keys for which recoveries have compared this process's replica with their other sources.
@@ -159,9 +159,7 @@ impl Replica {
 
     /// Reads a page of the leaves, or returns `None` if the disk has yet to deliver them.
     ///
-    /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
-    /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown, unless a
-    /// retry found that its condition failed. This disk cannot tell that, so such a write is stored too (bug 412).
+    /// The [whole log](super::uncommitted) is applied first.
     pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
         if !self.is_halted {
             self.halt(env);
@@ -183,13 +181,9 @@ impl Replica {
         self.is_halted && self.apply_whole_log(env) && self.compared.latest_run < env.roster.recoveries()
     }
 
-    /// Returns false if some entry waits for the disk.
+    /// Returns false if some entry waits for the disk, or for the operator.
     fn apply_whole_log(&mut self, env: &mut Env) -> bool {
-        assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
-        let last = self.core.consensus.last();
-        self.core.consensus.learn_committed(last);
-        apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
-        let is_applied = self.core.consensus.applied().index >= last.index;
+        let is_applied = !self.awaits_word(env) && self.settle(Doubtful::Keep, false, env).is_some();
         if is_applied {
             self.intake.salvage(&mut self.core);
         }

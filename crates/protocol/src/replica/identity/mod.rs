@@ -11,4 +11,5 @@ pub(crate) mod receipts;
 pub(crate) mod rejoin;
 pub(crate) mod stash;
 pub(crate) mod trust;
+mod uncommitted;
 pub(crate) mod witnesses;

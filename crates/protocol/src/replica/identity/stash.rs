@@ -4,7 +4,7 @@
 //! their pages. It is reported, saved and dropped like what is left of a removed group. There are two kinds.
 //!
 //! - The leaves that the end of a log would have changed are stashed if nobody can tell whether that was committed. The group
-//!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left it out. Only an operator
+//!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left out its conditional writes. Only an operator
 //!   can have these dropped.
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
 //!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
@@ -122,6 +122,13 @@ impl Core {
         }
     }
 
+    /// Stashes these of its own leaves, until an operator has them dropped.
+    pub(super) fn stash_for_operator(&mut self, leaves: Vec<Node>) {
+        for (build, leaves) in by_build(leaves, &self.state.ledger) {
+            self.stash(leaves, build, true);
+        }
+    }
+
     /// Returns the latest recovery that began before this state. A group that was founded since has only the stamps of its
     /// writes to show that.
     fn known_recovery(&self) -> RecoveryNumber {
@@ -141,7 +148,7 @@ impl Core {
     }
 
     /// Stashes the leaves that the entries from `first` on would change, as they would be at the end of the log.
-    fn stash_log_from(&mut self, first: Index, env: &Env) {
+    pub(super) fn stash_log_from(&mut self, first: Index, env: &Env) {
         let (applied, last) = (self.consensus.applied().index, self.consensus.last());
         if first <= last.index && self.stasher.stashed_log.replace(last) != Some(last) {
             let entries: Vec<_> = self.consensus.entries_after(applied).collect();
@@ -248,9 +255,7 @@ impl Replica {
         if !self.is_halted && core.state.is_whole() {
             core.give_up_log_from(core.consensus.committed().next(), core.consensus.term(), env);
             if self.stashed_overlooked.replace(env.roster.recoveries()) != Some(env.roster.recoveries()) {
-                for (build, leaves) in by_build(core.overlooked_leaves(env).cloned(), &core.state.ledger) {
-                    core.stash(leaves, build, true);
-                }
+                core.stash_for_operator(core.overlooked_leaves(env).cloned().collect());
             }
         }
         core.stasher.new.is_empty() && core.stasher.is_durable()

@@ -7,15 +7,17 @@ use rightlink_wire::{FailureKind, Op, Write};
 
 use super::Leader;
 use crate::admin::AdminReply;
+use crate::admin::merge::Mending;
 use crate::env::Env;
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
+use crate::ops::identity::mend::{self, Obstacle};
 use crate::ops::identity::recover;
 use crate::ops::index::IndexCommand;
 use crate::ops::records::{logged, revisions};
 use crate::ops::tree::handoff;
 use crate::ops::{Command, WriteEffect};
-use crate::recovery::GroupRequest;
+use crate::recovery::{GroupRequest, RecoveryReply};
 use crate::replica::leaves::compaction;
 use crate::replica::{Core, serve};
 use crate::roster::Change;
@@ -80,6 +82,15 @@ impl Leader {
                 GroupRequest::Fence(fence) => self.propose(Command::Fence(fence.clone()), query),
                 GroupRequest::Adopt(adoption) => self.propose(Command::Adopt(adoption.clone()), query),
                 GroupRequest::Revert(reversion) => self.propose(Command::Revert(reversion.clone()), query),
+                GroupRequest::Mend(mending) => match self.plan_mending(mending, core, env) {
+                    Ok(mending) => self.propose(Command::Mend(mending), query),
+                    Err(Obstacle::Unapplied) => self.park(query, env),
+                    Err(Obstacle::Unread(unread)) => self.await_page(query, unread, env),
+                    Err(Obstacle::Outdated) => {
+                        let outcome = AdminReply::Recovery(RecoveryReply::Outdated).into();
+                        env.answer(query, Answer::Done { outcome, found: None });
+                    }
+                },
             },
             Ask::Adopt(_) => {
                 let is_open = self.admission.is_open(core, env);
@@ -104,6 +115,14 @@ impl Leader {
             env.counters.refusals += 1;
             let reason = "the group's leader has more range deletes than it can queue";
             env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
+        }
+    }
+
+    fn plan_mending(&self, mending: &Mending, core: &mut Core, env: &mut Env) -> Result<Mending, Obstacle> {
+        let mut points = mending.changes.iter().map(|change| Point::At(change.key));
+        match points.find_map(|point| compaction::obstacle_to_write(point, &mut core.state.nodes, env)) {
+            Some(unread) => Err(Obstacle::Unread(unread)),
+            None => mend::plan(mending, &mut core.state, &self.proposals, env),
         }
     }
 

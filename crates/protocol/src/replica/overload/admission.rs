@@ -119,12 +119,11 @@ impl Admission {
                 query.claim.is_denied() || is_full || Checkpoints::is_backlog(env)
             }
             // A recovery's new nodes are records like any others, and come faster than any client sends them.
-            Ask::Recover(_, request) if matches!(**request, GroupRequest::Adopt(_)) => {
+            Ask::Recover(_, request)
+                if matches!(**request, GroupRequest::Adopt(_) | GroupRequest::Mend(_)) =>
+            {
                 if !self.majority_has_room {
-                    return Some(Answer::failed(
-                        FailureKind::DiskFull,
-                        "the disks of the new group are full",
-                    ));
+                    return Some(Answer::failed(FailureKind::DiskFull, "the disks of the group are full"));
                 }
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }

@@ -89,6 +89,7 @@ impl Undecided {
                 unreachable!("it is decoded as a logged write")
             }
             Command::Expire(Expiry::Keys(keys)) => self.keys.extend(keys),
+            Command::Mend(mending) => self.ranges.push(mending.keys),
             Command::Expire(Expiry::Range(fences)) => self.ranges.push(fences),
             // The receiver may be taking writes to these keys.
             Command::LetGo(run, _) => self.ranges.extend((run.level == Level::LEAF).then_some(run.fences)),

@@ -136,6 +136,9 @@ pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl F
         state.nodes.note(moment);
         let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
+        // Keys that have come back meanwhile are no longer among them.
+        let leaves = dropped.iter().filter(|_| forwarding.level == Level::LEAF);
+        leaves.for_each(|leaf| state.ledger.ext.rebuilt.forget(leaf.fences()));
         let build = ext.index_build.unwrap_or(state.ledger.ext.indexed.build);
         state.departed_runs.extend((forwarding.level == Level::LEAF).then_some((dropped, build)));
     }

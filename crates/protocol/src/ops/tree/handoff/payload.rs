@@ -12,7 +12,8 @@ use crate::ops::Applied;
 use crate::ops::index::{self, Handed};
 use crate::roster::IndexBuild;
 use crate::state::{
-    Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, Sessions, read_ahead,
+    Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, RebuiltRanges, Sessions,
+    read_ahead,
 };
 use crate::transfer::{Piece, Sender};
 use crate::{Format, Index, Moment};
@@ -42,6 +43,8 @@ pub enum PayloadItem {
     Removals(PassedNotes),
     /// In place of `EndWithIndex`, if that [covers every date](Handed::covers_every_date). It needs format 10.
     EndWithWholeIndex(Fact, Handed),
+    /// What is known of the run's keys that a recovery has rebuilt. It needs format 10.
+    Rebuilt(RebuiltRanges),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -109,6 +112,10 @@ impl PayloadCursor {
                         push(sender, state, &PayloadItem::Givers(givers));
                         let removals = state.ledger.ext.removals.passed_on(&forwarding.fences);
                         push(sender, state, &PayloadItem::Removals(removals));
+                        let rebuilt = state.ledger.ext.rebuilt.passed_on(&forwarding.fences);
+                        if !rebuilt.is_empty() {
+                            push(sender, state, &PayloadItem::Rebuilt(rebuilt));
+                        }
                     }
                     let end = match Handed::of(handoff, &state.ledger) {
                         Some(handed) if handed.covers_every_date => {
@@ -162,6 +169,7 @@ pub fn take_piece(
             PayloadItem::Givers(_) if planted!(ForgetGiversOnMove) => {}
             PayloadItem::Givers(givers) => ledger.ext.givers.merge(givers),
             PayloadItem::Removals(notes) => ledger.ext.removals.take_over(&notes),
+            PayloadItem::Rebuilt(ranges) => ledger.ext.rebuilt.take_over(ranges),
             PayloadItem::Node(node) => payload.nodes.push(node),
             PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
             // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.

@@ -1,0 +1,74 @@
+//! Which keys a merge must compare by their revisions.
+
+use rightlink_client::{Client, Error, FailureKind};
+use rightlink_protocol::Format;
+use rightlink_protocol::roster::Roster;
+use rightlink_tree::{Fences, RangeSet};
+
+use super::pages::ask_owner;
+use crate::archive::Origin;
+use crate::archive::removals::range_set;
+use crate::commands::restore::Restore;
+use crate::crew::Crew;
+use crate::failure::Result;
+use crate::output::note;
+
+#[derive(Default)]
+pub struct Plan {
+    /// The keys that a recovery may have set back.
+    pub at_risk: RangeSet,
+    /// Those of them that the backup covers, in the pieces in which it is read.
+    pub pieces: Vec<Fences>,
+    /// Whether groups say what they know of those keys.
+    pub asks_groups: bool,
+    /// Whether the backup's revisions are of this cluster's history.
+    pub is_comparable: bool,
+}
+
+impl Plan {
+    /// The roster lists the ranges of only the last few recoveries, so the groups are asked too.
+    pub fn make(
+        Restore { keys, parts, crew, .. }: &Restore,
+        origin: Origin,
+        roster: &Roster,
+    ) -> Result<Plan> {
+        let listed = roster.ranges_at_risk().iter().chain(roster.recovery().map(|open| &open.at_risk));
+        let mut at_risk = range_set(listed.flat_map(|ranges| &ranges.list));
+        let survey = async |client: &Client, keys: &Fences| rebuilt_among(keys, client, crew).await;
+        let rebuilt = match roster.format() >= Format::V10 && at_risk.iter().next().is_some() {
+            true => crew.work(std::slice::from_ref(keys), survey)?.remove(0),
+            false => None,
+        };
+        rebuilt.iter().flatten().for_each(|range| at_risk.insert(range));
+        let within = |part: &Fences| {
+            Vec::from_iter(at_risk.overlapping(part).filter_map(|range| range.intersect(part)))
+        };
+        Ok(Plan {
+            pieces: parts.iter().flat_map(|part| within(&part.fences)).collect(),
+            at_risk,
+            asks_groups: rebuilt.is_some(),
+            is_comparable: [Some(roster.cluster), roster.forked_from()].contains(&Some(origin.cluster)),
+        })
+    }
+}
+
+/// Returns the ranges that recoveries have rebuilt, unless this caller may not ask.
+async fn rebuilt_among(keys: &Fences, client: &Client, crew: &Crew<'_>) -> Result<Option<Vec<Fences>>> {
+    let (mut rebuilt, mut rest) = (Vec::new(), Some(keys.clone()));
+    while let Some(keys) = rest {
+        let page = match ask_owner(&keys, false, client, crew).await {
+            Ok((page, _)) => page,
+            Err(Error::Invalid { .. } | Error::Refused { kind: Some(FailureKind::Denied), .. }) => {
+                note(
+                    "Warning: only an admin who reaches the machines directly can compare revisions. So every difference in a range \
+                     that a recovery put at risk is in doubt.",
+                );
+                return Ok(None);
+            }
+            Err(error) => return Err(Crew::failure(error)),
+        };
+        rest = keys.without(&page.keys).next();
+        rebuilt.extend(page.rebuilt.map(|_| page.keys));
+    }
+    Ok(Some(rebuilt))
+}

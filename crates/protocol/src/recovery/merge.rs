@@ -1,0 +1,215 @@
+//! Which is the later: what a recovery has salvaged of a key, or what a backup has.
+//!
+//! The committed revisions of one key are in the order of its writes. A backup has each record's revision, and knows up to which
+//! revision it has every put and delete. The cluster knows the same of what it has salvaged, as a [`Cutoff`]. So the two can be compared,
+//! except between the bounds of the cutoff: a survivor's last entries may never have been committed, and their revisions may then have
+//! gone to other writes. Each merge raises the cutoff, so a merge of an earlier backup undoes nothing.
+
+use rightlink_tree::Revision;
+
+use crate::admin::merge::{Cutoff, Rebuilt};
+
+/// What the cluster has of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ours {
+    /// A client has written or deleted it since the recovery.
+    Changed,
+    /// A record that the recovery or a merge has stored.
+    Salvaged,
+    Absent,
+    /// It has no record, and cannot say whether a client has deleted one.
+    Unexplained,
+}
+
+/// What a backup has of that key, which is something else.
+#[derive(Clone, Copy, Debug)]
+pub struct Theirs {
+    /// The revision of its record, if it has one. That is [`Revision::NONE`] if the backup does not say.
+    pub record: Option<Revision>,
+    /// The cluster had lost the record by itself, and no user had deleted it.
+    pub is_spared: bool,
+    /// The backup has every put and delete of the key up to this revision.
+    pub complete_to: Revision,
+}
+
+/// Which of the two is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Later {
+    Ours,
+    Theirs,
+    InDoubt,
+}
+
+/// Returns how much of the lost history a backup has that is `complete_to` this revision. If it has read the keys since the recovery,
+/// it may lack all that they lacked.
+pub fn lost_history_in(complete_to: Revision, rebuilt: &Rebuilt) -> Revision {
+    if complete_to < rebuilt.resumed_at { complete_to } else { Revision::NONE }
+}
+
+/// Compares the two. The backup must be of this cluster, or of the one from which it was forked.
+pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
+    let &Rebuilt { cutoff: Cutoff { complete_to, newest }, resumed_at, earlier_loss_below } = rebuilt;
+    let read_to = lost_history_in(theirs.complete_to, rebuilt);
+    let known_to = read_to.max(theirs.record.unwrap_or_default());
+    let has_seen_all = known_to >= newest && known_to > complete_to;
+    let later = match (ours, theirs.record) {
+        (Ours::Changed, _) => return Later::Ours,
+        (_, None) if read_to == Revision::NONE => return Later::Ours,
+        _ if known_to >= resumed_at => return Later::Ours,
+        (Ours::Unexplained, _) => Later::InDoubt,
+        // To add it destroys nothing, even if the backup is of another history.
+        (Ours::Absent, Some(Revision::NONE)) if has_seen_all => Later::Theirs,
+        (_, Some(Revision::NONE)) => Later::InDoubt,
+        (Ours::Absent, _) if theirs.is_spared => {
+            if known_to >= newest {
+                Later::Theirs
+            } else {
+                Later::InDoubt
+            }
+        }
+        _ if known_to <= complete_to => Later::Ours,
+        // It claims to be later, and has an earlier record. So one of the two has a write that the other's history never had.
+        (_, Some(revision)) if revision <= complete_to => Later::InDoubt,
+        _ if has_seen_all => Later::Theirs,
+        _ => Later::InDoubt,
+    };
+    // What is from after an earlier recovery may lack a write that the other side has from before it, unless a client wrote it.
+    let is_clients =
+        theirs.record.is_some_and(|revision| !revision.is_of_salvage() && revision >= earlier_loss_below);
+    match later {
+        Later::Ours if known_to < earlier_loss_below && earlier_loss_below <= newest => Later::InDoubt,
+        Later::Theirs
+            if newest != Revision::NONE
+                && (newest.next()..=known_to).contains(&earlier_loss_below)
+                && !is_clients =>
+        {
+            Later::InDoubt
+        }
+        later => later,
+    }
+}
+
+/// Returns the cutoff of keys into which a backup has been merged that is `complete_to` this revision, and whose records that they now have
+/// reach the revision `taken`. It `is_settled` if none of them is left in doubt.
+pub fn cutoff_after(rebuilt: &Rebuilt, complete_to: Revision, taken: Revision, is_settled: bool) -> Cutoff {
+    let (read_to, was) = (lost_history_in(complete_to, rebuilt), rebuilt.cutoff);
+    Cutoff {
+        complete_to: if is_settled { was.complete_to.max(read_to) } else { was.complete_to },
+        newest: was.newest.max(read_to).max(taken),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Value = Option<u8>;
+    const VALUES: [Value; 3] = [None, Some(1), Some(2)];
+    const RESUMED_AT: Revision = Revision(100);
+
+    /// One key of a cluster after a recovery.
+    #[derive(Clone, Copy, Debug)]
+    struct Key {
+        value: Value,
+        rebuilt: Rebuilt,
+        is_changed: bool,
+    }
+
+    impl Key {
+        /// Merges a backup that has the first `has` writes of the `log`, and knows that it has the first `claims`. Returns whether
+        /// that leaves a doubt.
+        fn merge(&mut self, log: &[Value], (claims, has): (usize, usize)) -> bool {
+            let (record, complete_to) = (log[has].map(|_| revision_of(has)), revision_of(claims));
+            let ours = match self.value {
+                _ if self.is_changed => Ours::Changed,
+                Some(_) => Ours::Salvaged,
+                None => Ours::Absent,
+            };
+            let theirs = Theirs { record, is_spared: false, complete_to };
+            let later = if self.value == log[has] { Later::Ours } else { judge(ours, theirs, &self.rebuilt) };
+            let taken = record.filter(|_| later != Later::InDoubt).unwrap_or_default();
+            if later == Later::Theirs {
+                self.value = log[has];
+            }
+            self.rebuilt.cutoff = cutoff_after(&self.rebuilt, complete_to, taken, later != Later::InDoubt);
+            later == Later::InDoubt
+        }
+    }
+
+    /// Other keys' writes have the odd revisions.
+    fn revision_of(place: usize) -> Revision {
+        Revision(2 * place as u64 + 2)
+    }
+
+    fn logs() -> impl Iterator<Item = [Value; 4]> {
+        (0..27).map(|n| [None, VALUES[n % 3], VALUES[n / 3 % 3], VALUES[n / 9]])
+    }
+
+    /// Returns the pairs of places in a log of which the first is no later.
+    fn spans() -> impl Iterator<Item = (usize, usize)> + Clone {
+        (0..4).flat_map(|last| (0..=last).map(move |first| (first, last)))
+    }
+
+    /// A survivor has some of a key's writes, knows fewer to be committed, and may end in one that was replaced. Two backups that were
+    /// read while the key changed are merged, and a client may write at any point.
+    #[test]
+    fn a_key_ends_as_the_latest_write_at_hand_or_is_in_doubt() {
+        let (mut cases, mut doubts) = (0, 0);
+        let strays =
+            (1..6).flat_map(|n| VALUES.map(|value| Some((Revision(2 * n + 1), value)))).chain([None]);
+        let writes = (0..3).flat_map(|when| VALUES.map(|value| Some((when, value)))).chain([None]);
+        for (log, (known, has)) in logs().flat_map(|log| spans().map(move |span| (log, span))) {
+            for stray in strays.clone().filter(|stray| stray.is_none_or(|(at, _)| at > revision_of(has))) {
+                let (newest, value) = stray.unwrap_or((revision_of(has), log[has]));
+                let cutoff = Cutoff { complete_to: revision_of(known), newest };
+                let rebuilt = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision::NONE };
+                for (one, other) in spans().flat_map(|one| spans().map(move |other| (one, other))) {
+                    for write in writes.clone() {
+                        let (mut key, mut is_in_doubt) = (Key { value, rebuilt, is_changed: false }, false);
+                        for (step, backup) in [Some(one), Some(other), None].into_iter().enumerate() {
+                            if let Some((_, value)) = write.filter(|&(when, _)| when == step) {
+                                (key.value, key.is_changed, is_in_doubt) = (value, true, false);
+                            }
+                            is_in_doubt |= backup.is_some_and(|backup| key.merge(&log, backup));
+                        }
+                        // A backup promises only what it claims, and a record that it has. A write that was replaced ended as unknown.
+                        let least =
+                            |(claims, has): (usize, usize)| if log[has].is_some() { has } else { claims };
+                        let latest = has.max(least(one)).max(least(other));
+                        let is_right = match write {
+                            Some((_, value)) => key.value == value && !is_in_doubt,
+                            None => {
+                                log[latest..].contains(&key.value) || (latest == has && key.value == value)
+                            }
+                        };
+                        let is_exact =
+                            stray.is_none() && known == has && one.0 == one.1 && other.0 == other.1;
+                        assert!(
+                            is_right || (is_in_doubt && !is_exact),
+                            "{log:?} {known} {has} {stray:?} {one:?} {other:?} {write:?} gave {key:?}"
+                        );
+                        (cases, doubts) = (cases + 1, doubts + usize::from(is_in_doubt));
+                    }
+                }
+            }
+        }
+        assert!(cases > 1_000_000 && doubts > 0 && doubts < cases / 10, "{doubts} of {cases}");
+    }
+
+    #[test]
+    fn what_an_earlier_recovery_may_have_lost_is_in_doubt_and_a_backup_from_after_the_last_changes_nothing() {
+        let cutoff = Cutoff { complete_to: Revision(60), newest: Revision(60) };
+        let rebuilt = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision(50) };
+        let judge = |ours, record: Option<u64>, complete_to| {
+            let theirs =
+                Theirs { record: record.map(Revision), is_spared: false, complete_to: Revision(complete_to) };
+            judge(ours, theirs, &rebuilt)
+        };
+        assert_eq!(judge(Ours::Salvaged, Some(30), 40), Later::InDoubt);
+        assert_eq!(judge(Ours::Salvaged, Some(53), 55), Later::Ours);
+        assert_eq!(judge(Ours::Salvaged, Some(63), 70), Later::Theirs);
+        assert_eq!(judge(Ours::Salvaged, Some(1024), 2000), Later::Ours);
+        assert_eq!(judge(Ours::Salvaged, None, 2000), Later::Ours);
+        assert_eq!(judge(Ours::Unexplained, Some(63), 70), Later::InDoubt);
+    }
+}

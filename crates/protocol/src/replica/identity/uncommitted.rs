@@ -1,0 +1,130 @@
+//! The end of a [halted](super::halt) replica's log, which it does not know to be committed.
+//!
+//! A follower hears late of what is committed, so acknowledged writes may be in no other place. The authors of the rest were told that
+//! their outcome is unknown, so those may be applied too. The exception is a conditional write, whose retry the next leader may have
+//! failed. This disk is the same either way, so such a write is applied for a recovery only on the operator's word.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rightlink_tree::{Key, Level, Point};
+
+use crate::Format;
+use crate::admin::recovery::{Doubt, Doubtful, SOUND_PART_BYTES};
+use crate::base::codec;
+use crate::base::raft::Payload;
+use crate::env::Env;
+use crate::ops::{self, Command, LoggedWrite, WriteEffect};
+use crate::recovery::RecoveryReply;
+use crate::replica::{Core, Replica, apply};
+use crate::state::Node;
+
+impl Core {
+    /// Returns what each conditional write beyond the committed entries gives its key. The last of a key's comes first.
+    fn conditional_writes(&self) -> BTreeMap<Key, Vec<Option<Bytes>>> {
+        let mut writes = BTreeMap::<_, Vec<_>>::new();
+        for entry in self.consensus.entries_after(self.consensus.committed()) {
+            let Payload::Commands(encoded) = &entry.payload else { continue };
+            for command in ops::commands(encoded) {
+                let Command::Logged(LoggedWrite { effect, is_conditional: true, .. }) = command else {
+                    continue;
+                };
+                let (key, value) = match effect {
+                    WriteEffect::Put { key, value } => (key, Some(Bytes::copy_from_slice(value))),
+                    WriteEffect::Delete { key } => (key, None),
+                    _ => continue,
+                };
+                writes.entry(key.into()).or_default().insert(0, value);
+            }
+        }
+        writes
+    }
+}
+
+impl Replica {
+    /// Whether a recovery may read it only after [`Replica::settle`].
+    pub fn awaits_word(&self, env: &Env) -> bool {
+        env.roster.is_salvaging(self.core.state.group()) && !self.core.conditional_writes().is_empty()
+    }
+
+    /// Returns a page of the keys, from `from` on, that its conditional writes would change. There is none while it waits for the disk.
+    pub fn read_doubts(&mut self, from: &Key, env: &mut Env) -> Option<RecoveryReply> {
+        self.apply_committed(env)?;
+        let (mut doubts, mut bytes, mut is_unread) = (Vec::new(), 0, false);
+        for (key, values) in self.core.conditional_writes().split_off(from) {
+            if bytes >= SOUND_PART_BYTES {
+                return (!is_unread).then_some(RecoveryReply::Doubts { doubts, next: Some(key) });
+            }
+            bytes += key.len() + values[0].as_ref().map_or(0, Bytes::len) + 16;
+            let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+            let before = match self.core.state.nodes.fetch_key(&key, pages, cache).map(|(_, records)| records)
+            {
+                Some(Ok(records)) => {
+                    Some(records.get(&key).and_then(|it| it.value).map(Bytes::copy_from_slice))
+                }
+                Some(Err(unread)) => {
+                    is_unread |= !pages.is_unreadable(unread);
+                    None
+                }
+                // Its leaf comes with a handoff among those entries.
+                None => None,
+            };
+            if let Some(written) = values.into_iter().find(|value| Some(value) != before.as_ref()) {
+                let before = before.flatten();
+                bytes += before.as_ref().map_or(0, Bytes::len);
+                doubts.push(Doubt { key, written, before });
+            }
+        }
+        (!is_unread).then_some(RecoveryReply::Doubts { doubts, next: None })
+    }
+
+    /// Applies the rest of the log, with or without its conditional writes. If it `saves`, the leaves that the other choice would have
+    /// given become a [stash](super::stash). It returns `None` while it waits for the disk.
+    pub fn settle(&mut self, word: Doubtful, saves: bool, env: &mut Env) -> Option<()> {
+        self.apply_committed(env)?;
+        let core = &mut self.core;
+        let (committed, last) = (core.consensus.committed(), core.consensus.last());
+        if committed == last.index {
+            return Some(());
+        }
+        match word {
+            Doubtful::Drop if saves => core.stash_log_from(committed.next(), env),
+            Doubtful::Keep if saves => {
+                let leaf_of = |key: &Key| core.state.nodes.covering(Level::LEAF, Point::At(key));
+                let keys = core.conditional_writes();
+                let mut leaves = Vec::<Node>::from_iter(keys.keys().filter_map(leaf_of).cloned());
+                leaves.dedup_by_key(|leaf| leaf.key());
+                core.stash_for_operator(leaves);
+            }
+            _ => {}
+        }
+        if env.format() >= Format::V10 {
+            let ledger = &mut core.state.ledger;
+            ledger.ext.committed = Some((committed, ledger.last_revision()));
+        }
+        // A restart must not take these entries for committed. Only a checkpoint with their effect keeps the choice.
+        let last_change = core.last_change;
+        core.consensus.learn_committed(last);
+        while let Some((index, payload)) = core.consensus.next_committed() {
+            let Payload::Commands(encoded) = payload else { continue };
+            let mut chosen = Vec::new();
+            let is_dropped = |command: &Command<'_>| {
+                word == Doubtful::Drop && matches!(command, Command::Logged(write) if write.is_conditional)
+            };
+            ops::commands(&encoded)
+                .filter(|it| !is_dropped(it))
+                .for_each(|it| codec::encode_into(&it, &mut chosen));
+            apply::entry(index, if word == Doubtful::Drop { &chosen } else { &encoded }, core, None, env);
+        }
+        core.last_change = last_change;
+        Some(())
+    }
+
+    /// Returns `None` unless the whole log is on the disk, so that the rest of it can be applied at once.
+    fn apply_committed(&mut self, env: &mut Env) -> Option<()> {
+        assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
+        apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
+        let consensus = &self.core.consensus;
+        (consensus.is_synced() && consensus.applied().index == consensus.committed()).then_some(())
+    }
+}
