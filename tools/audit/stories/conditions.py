@@ -49,7 +49,7 @@ class Native:
 
     def write(self, k, value, requires):
         self.number += 1
-        id, end = b"\x09" + self.session + field(2, self.number) + field(3, self.stamp), "refused"
+        id, end = b"\x09" + self.session + field(2, self.number) + field(3, self.stamp) + b"\x29" + os.urandom(8), "refused"
         for attempt in range(6):
             outcome, revision = self.send(k, value, requires, id, min(2, self.patience * 4**attempt))
             if outcome in ("ok", "kept"):
