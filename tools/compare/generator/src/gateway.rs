@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use bytes::Bytes;
 use rightlink_gateway::proto::{
-    Deadline, GetRequest, GetResponse, GetStampRequest, GetStampResponse, PutRequest, PutResponse, ScanRequest, ScanResponse,
+    Deadline, GetRequest, GetResponse, GetStampRequest, GetStampResponse, PutRequest, PutResponse,
+    ScanRequest, ScanResponse,
 };
 use rightlink_tree::{Rows, RowsBuilder};
 use tokio::sync::RwLock;

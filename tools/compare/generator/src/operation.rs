@@ -64,7 +64,9 @@ impl TryFrom<Op> for Operation {
             Op::Scan(Scan { from, to: Some(to), reverse: false, max_rows, .. }) => {
                 Ok(Operation::Scan { from, to, limit: max_rows })
             }
-            other => Err(Failed::Refused(format!("{other:?} is not part of the workload"), Cause::Other)),
+            other => {
+                Err(Failed::Refused(format!("{other:?} is not part of the workload").into(), Cause::Other))
+            }
         }
     }
 }
