@@ -57,7 +57,8 @@ operation under way, so other users of the Rust client do not get it unasked.
 **The resolver's cache** was one for the process, and a child could have inherited a lookup that no thread would finish. Each process now has its
 own. We found that by reading, and took it for the whole fault. Then one child in 150, forked beside threads that made new clients, could reach
 no machine by its name. Its lookups all waited for one lock inside the C library, which the parent's first lookup had held. A fork now waits for
-lookups, for up to a second. Of 120 programs that fork during their first lookup, 5 had failed, and none does now. A fork by a C library runs no hook of Python's, and does not wait.
+lookups, for up to a second. Of 120 programs that fork during their first lookup, 5 had failed, and none did then. That was too few:
+one in 3,344 still failed, since the library takes the same lock as a thread that has made a lookup ends. A lookup now counts until its thread has been joined, and none of 6,619 failed. A fork by a C library runs no hook of Python's, and does not wait.
 
 ## What we got wrong
 

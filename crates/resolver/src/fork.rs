@@ -4,9 +4,10 @@
 //! child's waits for ever. There is no lock here either: a lookup counts itself and then looks for a fork, and a fork does the
 //! reverse, so at least one of them sees the other.
 
+use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 /// A lookup that takes longer is waiting for a name server, and holds no lock meanwhile.
@@ -35,14 +36,18 @@ pub fn after_fork_in_child() {
     LOOKUPS.store(0, SeqCst);
 }
 
-pub(crate) fn between_forks<T>(look_up: impl FnOnce() -> T) -> T {
+/// Looks up on a new thread, and counts that until it has gone, since the C library takes a lock once more as the thread ends.
+pub(crate) fn between_forks<T: Send>(look_up: impl FnOnce() -> T + Send) -> io::Result<T> {
     LOOKUPS.fetch_add(1, SeqCst);
     while FORKS.load(SeqCst) > 0 {
         LOOKUPS.fetch_sub(1, SeqCst);
         sleep(POLL);
         LOOKUPS.fetch_add(1, SeqCst);
     }
-    let found = look_up();
+    let found = thread::scope(|scope| {
+        let lookup = thread::Builder::new().name("resolve".to_owned()).spawn_scoped(scope, look_up)?;
+        Ok(lookup.join().expect("a lookup does not panic"))
+    });
     LOOKUPS.fetch_sub(1, SeqCst);
     found
 }
@@ -52,8 +57,12 @@ fn a_fork_waits_for_a_lookup_and_the_next_lookup_for_the_fork() {
     use std::sync::mpsc::{TryRecvError, channel};
 
     let ((begun, has_begun), (end, may_end)) = (channel(), channel::<()>());
-    let lookups = std::thread::spawn(move || {
-        between_forks(|| (begun.send(()), may_end.recv())).0.and(between_forks(|| begun.send(())))
+    let lookups = thread::spawn(move || {
+        let first = begun.clone();
+        between_forks(move || (first.send(()), may_end.recv()))
+            .unwrap()
+            .0
+            .and(between_forks(|| begun.send(())).unwrap())
     });
     has_begun.recv().unwrap();
     let began = Instant::now();

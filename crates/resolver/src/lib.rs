@@ -66,7 +66,7 @@ pub fn last_known(address: &str) -> Option<SocketAddr> {
 /// Those of IPv4 come first, since a machine listens on IPv4 if its name has both kinds.
 pub fn sample(address: &str) -> io::Result<Vec<SocketAddr>> {
     let (mut sockets, random) =
-        (Vec::from_iter(fork::between_forks(|| address.to_socket_addrs())?), RandomState::new());
+        (Vec::from_iter(fork::between_forks(|| address.to_socket_addrs())??), RandomState::new());
     sockets.sort_by_key(|socket| random.hash_one(socket));
     sockets.dedup();
     sockets.truncate(MAX_ADDRESSES);
