@@ -41,7 +41,9 @@ def test_a_plain_caller_names_its_deadline(shared: Cluster, client: Client) -> N
     key, caller = Key(2, 1, "P"), plain(shared.addresses[0])
     now = caller.call("GetStamp", key=key)
     caller.call("Put", key=key, value=b"in time", deadline=pb.Deadline(not_after=now.stamp + 60_000, run=now.run))
-    for lapsed in [pb.Deadline(not_after=0, run=now.run), pb.Deadline(not_after=now.stamp + 60_000, run=now.run ^ 1)]:
+    # The lowest 16 bits only say which machine to ask. This is the run of another process there, as before a restart.
+    another_run = now.run ^ 0x5555_5555_0000
+    for lapsed in [pb.Deadline(not_after=0, run=now.run), pb.Deadline(not_after=now.stamp + 60_000, run=another_run)]:
         assert failure(partial(caller.call, "Delete", key=key, deadline=lapsed)) == (grpc.StatusCode.DEADLINE_EXCEEDED, refused_as("LAPSED"))
     assert client.get(key) == b"in time"
 
