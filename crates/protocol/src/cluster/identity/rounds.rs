@@ -180,7 +180,6 @@ impl Rounds {
     pub fn handle(from: MachineId, message: QuorumMessage, env: &mut Env) {
         let rounds = &mut env.identity.rounds;
         match message {
-            // The sender has the roster that this machine needs first.
             QuorumMessage::Poll(round) => match env.identity.elector.answer(&env.roster) {
                 Some((id, synced)) => {
                     let answer = ElectorAnswer { round, id, synced, edition: env.roster.edition };
