@@ -11,7 +11,6 @@ mod reported;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;
-use rightlink_protocol::Format;
 use rightlink_tree::Fences;
 
 use self::full::{Found, FullCopy};
@@ -76,7 +75,6 @@ pub fn run(target: &Target, args: Args) -> Result {
         Ok((census, cuts))
     })?;
     let continues = args.incremental || args.follow;
-    census.roster.require(Format::V9, "a backup").map_err(|problem| Exit::Refused.because(problem))?;
     let slot = match args.share {
         Some(share) => root.join(share, census.roster.cluster, &cuts)?,
         None => Slot::whole(&root),
