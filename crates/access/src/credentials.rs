@@ -131,6 +131,15 @@ impl Credentials {
         read_names(&self.0.dir.join(REVOKED_FILE))
     }
 
+    /// Returns a digest of the key of each authority that the holder trusts.
+    pub fn authority_digests(&self) -> BTreeSet<[u8; 32]> {
+        let digest_of = |der: &CertificateDer<'_>| {
+            let (_, x509) = x509_parser::parse_x509_certificate(der).ok()?;
+            ::ring::digest::digest(&::ring::digest::SHA256, x509.public_key().raw).as_ref().try_into().ok()
+        };
+        self.current().authorities.iter().filter_map(digest_of).collect()
+    }
+
     /// Returns a secret that follows from the private key and `purpose` alone, and tells nothing of the key.
     pub fn derive_secret(&self, purpose: &str) -> [u8; 16] {
         let [.., key] = &self.current().texts;

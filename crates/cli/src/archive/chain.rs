@@ -20,6 +20,7 @@ use super::condensed::Condensed;
 use super::file::{self, CHAIN, Flaw, Unused};
 use super::names::{self, LATEST, Name};
 use super::removals::{Causes, Exceptions, Reported, Watch};
+use super::revocations::Revocations;
 use super::store::Clash;
 use super::view::Instant;
 use super::{Archive, Listed, Manifest, Origin};
@@ -60,12 +61,15 @@ pub struct Link {
     /// It has these once the feed says what has been forgotten of all its keys. From then on it is exact, or is not continued.
     #[serde(skip)]
     pub exceptions: Option<Exceptions>,
+    #[serde(skip)]
+    pub revocations: Revocations,
 }
 
 impl Link {
     /// Returns a finished full copy as link 0. One that cannot be continued has no cursor.
     fn of(Manifest { origin, parts, start }: Manifest) -> Link {
         let exceptions = start.as_ref().and_then(|start| start.exceptions);
+        let revocations = start.as_ref().map(|start| start.revocations.clone()).unwrap_or_default();
         let (cursor, ended, watch, reported) = start
             .map_or((Vec::new(), origin.began, None, None), |start| {
                 (start.cursor, start.ended, start.watch, start.reported)
@@ -81,6 +85,7 @@ impl Link {
             watch,
             reported,
             exceptions,
+            revocations,
         }
     }
 
@@ -93,7 +98,15 @@ impl Link {
     pub(super) fn seal(&self, archive: &Archive) -> (Vec<u8>, u128) {
         file::seal(
             CHAIN,
-            &(self, &self.causes, &self.watch, Unused::None, &self.reported, self.exceptions),
+            &(
+                self,
+                &self.causes,
+                &self.watch,
+                Unused::None,
+                &self.reported,
+                self.exceptions,
+                &self.revocations,
+            ),
             archive.cipher.as_ref(),
         )
     }
@@ -281,11 +294,13 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, _, reported, exceptions)): (Link, (_, _, Unused, _, _)) =
+        let (link, (causes, watch, _, reported, exceptions, revocations)): (Link, (_, _, Unused, _, _, _)) =
             file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
-        is_ours.then_some(Link { causes, watch, reported, exceptions, ..link }).ok_or(Flaw::Swapped)
+        is_ours
+            .then_some(Link { causes, watch, reported, exceptions, revocations, ..link })
+            .ok_or(Flaw::Swapped)
     }
 
     pub(super) fn flawed(&self, name: Name, flaw: &Flaw) -> Failure {

@@ -85,6 +85,7 @@ mod tests {
             causes: Causes { erased, ..Causes::default() },
             watch: None,
             exceptions: None,
+            revocations: Default::default(),
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

@@ -9,6 +9,7 @@ use rightlink_tree::{Fences, High, Key};
 use serde::{Deserialize, Serialize};
 
 use super::removals::{Exceptions, Reported, Watch};
+use super::revocations::Revocations;
 use crate::output::count;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub struct Start {
     pub is_resumed: bool,
     #[serde(skip)]
     pub exceptions: Option<Exceptions>,
+    #[serde(skip)]
+    pub revocations: Revocations,
 }
 
 impl Start {
@@ -57,6 +60,7 @@ impl Start {
             reported: None,
             is_resumed: false,
             exceptions: None,
+            revocations: Revocations::default(),
         }
     }
 }

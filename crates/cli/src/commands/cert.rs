@@ -182,7 +182,7 @@ async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Resul
 }
 
 /// Fails unless no machine and no proxy admits `name` any more, or will after a restart.
-pub(super) async fn await_revocation(target: &Target, name: &str) -> Result {
+async fn await_revocation(target: &Target, name: &str) -> Result {
     let unsure = |problem: String| Exit::Unknown.because(format!("`{name}` is revoked, but {problem}."));
     let fleet = target.fleet()?;
     let census =

@@ -18,6 +18,7 @@ use super::follow::INTERVAL;
 use super::hold::Hold;
 use super::links::{decode, explain};
 use crate::archive::removals::{Exceptions, Reported};
+use crate::archive::revocations::Revocations;
 use crate::archive::shares::Slot;
 use crate::archive::tip::Tip;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
@@ -113,13 +114,14 @@ impl FullCopy<'_> {
         }
         let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
         let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
+        let revocations = Revocations::of(roster, self.target.credentials()?.as_ref());
         let begun = self.present_cursor(origin).and_then(|cursor| {
             let start = Start::new(keys.clone(), cursor, origin.began, self.slot.division());
             let exceptions = (roster.format() >= Format::V10).then(Exceptions::default);
             archive.write_manifest(&Manifest {
                 origin,
                 parts: None,
-                start: Some(Start { exceptions, ..start }),
+                start: Some(Start { exceptions, revocations, ..start }),
             })
         });
         match begun {

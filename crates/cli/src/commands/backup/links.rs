@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use rightlink_access::Credentials;
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
 use rightlink_protocol::Format;
@@ -21,6 +22,7 @@ use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
 use crate::archive::removals::Exceptions;
+use crate::archive::revocations::Revocations;
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::archive::{Origin, Stored};
@@ -76,6 +78,7 @@ pub struct Linker<'a> {
     headway: Option<Headway>,
     /// The latest that it has seen.
     roster: Roster,
+    credentials: Option<Credentials>,
     hold: Hold,
     /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
     has_asked_for_hold: bool,
@@ -110,6 +113,7 @@ impl<'a> Linker<'a> {
                 held_back: Vec::new(),
                 headway: None,
                 roster: census.roster.clone(),
+                credentials: target.credentials()?,
                 hold,
                 has_asked_for_hold: false,
                 becomes_exact: false,
@@ -306,6 +310,7 @@ impl<'a> Linker<'a> {
         let exceptions = exceptions
             .map(|it| Exceptions { has_given_up: it.has_given_up || !causes.spared.is_empty(), ..it });
         let link = Link {
+            revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
             exceptions,
             origin,
             number: number + 1,

@@ -14,6 +14,7 @@ mod neighbours;
 mod own_authority;
 mod proxies;
 mod renewal;
+mod restores;
 mod revocation;
 mod roles;
 mod successors;
