@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Failure, FailureKind, Op, Reason, Seen, Server, Stamp, WriteId};
+use rightlink_wire::{Access, Declaration, Failure, FailureKind, Op, Reason, Seen, Server, Stamp, WriteId};
 use smallvec::SmallVec;
 
 use super::agenda::Entry;
@@ -17,6 +17,7 @@ use super::flow::{Flow, Place};
 use super::probing::Probe;
 use super::retry_queue::Priority;
 use super::{Cause, Error};
+use crate::Format;
 use crate::Time;
 use crate::base::planted::planted;
 
@@ -268,8 +269,9 @@ impl<T> Operation<T> {
     /// Notes the attempt's failure, and returns how long to pause before the next.
     pub fn fail(&mut self, now: Time, attempt: &Attempt, mut failure: Failure, rng: &mut Rng) -> Duration {
         use FailureKind::*;
-        if is_too_new(&failure) && !matches!(self.op, Op::Admin(_)) {
-            // Every cluster that this release serves knows every request for records, so it has left this machine behind.
+        let Declaration { access, format, .. } = self.op.declaration();
+        if is_too_new(&failure) && access != Access::Operate && format <= Format::OLDEST_SERVED.number() {
+            // Every cluster that this release serves knows the request, so it has left this machine behind.
             (failure.kind, failure.may_be_cut_off) = (Unavailable, true);
         }
         let is_too_new = is_too_new(&failure);
