@@ -25,6 +25,15 @@ macro_rules! planted {
 
 pub use planted;
 
+/// Whether this thread has some bug planted.
+#[inline]
+pub fn is_any() -> bool {
+    #[cfg(debug_assertions)]
+    return switch::PLANTED.get().is_some();
+    #[cfg(not(debug_assertions))]
+    false
+}
+
 #[cfg(debug_assertions)]
 mod switch {
     use std::cell::Cell;
@@ -129,7 +138,7 @@ mod switch {
     }
 
     thread_local! {
-        static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
+        pub(super) static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
     }
 
     impl Bug {

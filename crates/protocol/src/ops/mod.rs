@@ -12,6 +12,7 @@ pub(crate) mod identity;
 pub(crate) mod index;
 mod proposals;
 pub(crate) mod records;
+pub(crate) mod rules;
 pub(crate) mod tree;
 
 use std::collections::BTreeMap;

@@ -6,10 +6,12 @@ use super::Core;
 use super::leader::Leader;
 use super::snapshot::Snapshots;
 use crate::base::identity::receipt::CommitReceipt;
+use crate::base::planted;
 use crate::base::raft::Payload;
 use crate::cluster::audit;
 use crate::env::Env;
 use crate::ops::Command;
+use crate::ops::rules::Before;
 use crate::{Index, ops};
 
 /// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
@@ -29,7 +31,14 @@ pub fn committed(
     let (first, last) = (core.consensus.applied().index.0, core.consensus.committed().0);
     let least = Index(first + last.saturating_sub(first) / POLLS_BEHIND);
     let (mut bytes, mut untrimmed_bytes) = (0, 0);
+    let mut previous = core.consensus.applied();
     while let Some((index, payload)) = core.consensus.next_committed() {
+        let next = core.consensus.applied();
+        assert!(
+            index.0 == previous.index.0 + 1 && next.term >= previous.term,
+            "Rule 11: {next:?} does not continue {previous:?}"
+        );
+        previous = next;
         match payload {
             Payload::Commands(encoded) => {
                 entry(index, &encoded, core, leader.as_deref_mut(), env);
@@ -59,6 +68,10 @@ pub fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&
     let mut waiters =
         leader.as_mut().and_then(|leader| leader.take_waiters(index, encoded.len())).map(Vec::into_iter);
     let (position, prefix) = (core.consensus.applied(), core.consensus.applied_prefix());
+    assert!(
+        waiters.is_none() || leader.as_ref().is_some_and(|leader| leader.term == position.term),
+        "Rule 6: a leader would acknowledge writes on the commit of another's entry"
+    );
     core.state.draft.receipt = Some(CommitReceipt { position, prefix });
     if !encoded.is_empty() {
         core.last_change = core.state.draft.receipt;
@@ -80,7 +93,18 @@ pub fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&
             core.has_new_condition |= matches!(&command, Command::Logged(write) if write.is_conditional);
             let last_revision = core.state.ledger.last_revision();
             let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));
+            // A planted bug must do its harm, since it is there to show that the simulator's own judges notice.
+            let before =
+                (cfg!(debug_assertions) && !planted::is_any()).then(|| Before::of(&command, &core.state));
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
+            if let Some(before) = before {
+                assert_eq!(
+                    before.check(&applied, &core.state),
+                    Ok(()),
+                    "in entry {index:?} of {:?}",
+                    core.state.group()
+                );
+            }
             if let (Some(leader), Some(coming)) = (&mut leader, coming) {
                 leader.tail.after_write(coming, &core.state.ledger);
             }

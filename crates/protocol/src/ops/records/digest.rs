@@ -76,7 +76,7 @@ fn hash(parts: &impl Serialize) -> WriteDigest {
 }
 
 /// Returns the key by which the write's id is kept.
-fn whole_key<'a>(effect: &'a WriteEffect<'_>) -> Cow<'a, [u8]> {
+pub fn whole_key<'a>(effect: &'a WriteEffect<'_>) -> Cow<'a, [u8]> {
     match (effect, effect.target()) {
         (_, Target::Key(key)) => key.into(),
         (WriteEffect::Fill { .. }, Target::Range(keys)) => keys.low[..].into(),

@@ -4,7 +4,7 @@ pub mod changes;
 pub mod clear;
 pub mod clear_in_place;
 pub mod conditions;
-mod digest;
+pub(super) mod digest;
 pub mod expire;
 pub(crate) mod expired_puts;
 pub mod fill;

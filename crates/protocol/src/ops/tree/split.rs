@@ -23,7 +23,7 @@ const READS_AT_ONCE: usize = 32;
 /// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Split {
-    node: NodeKey,
+    pub node: NodeKey,
     version: Version,
     cuts: Vec<Key>,
 }
