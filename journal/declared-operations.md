@@ -51,6 +51,12 @@ We did not try a write. One with a new effect must still be taught to the feed's
 A finalization looks only at groups that have a leader, so a group of format 7 or 8 can outlive it. Parking requests in `handle_query` would have left handoffs, chores and follower reads each with a check of its own.
 All of those already wait for `Core::is_current`, so such a leader is simply not current, and proposes nothing but the format.
 
+## The rules at the place of applying
+
+Only six of the twelve rules can be seen where an entry is applied. Rules 6 and 11 cost a comparison an entry, and are asserted in every build. Rules 1, 2, 8 and 10 are checked around each command by
+`ops/rules.rs`, in debug builds only: they would cost a write two more lookups, and a wrong assertion there would stop all three replicas at the same entry, again after each restart. They are also off while a bug is
+planted, or they would hide whether the simulator's own judges notice it. They found nothing in 324 runs of seeds.
+
 # Typed reasons
 
 Thirteen failures were told from the others by their words, in the router, the Rust client, the gateway, four commands, the load generator and the Go example.
