@@ -13,6 +13,7 @@ pub(crate) mod index;
 mod proposals;
 pub(crate) mod records;
 pub(crate) mod rules;
+pub(crate) mod travel;
 pub(crate) mod tree;
 
 use std::collections::BTreeMap;
@@ -203,22 +204,12 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
         Command::TakeOver { giver, number, piece } => handoff::take_piece(giver, number, &piece, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
-        Command::EmptyLeaving(keys) => {
-            index::note_giving_up(&keys, state);
-            handoff::empty_leaving(&keys, at, state)
-        }
+        Command::EmptyLeaving(keys) => handoff::empty_leaving(&keys, at, state),
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),
-        Command::Adopt(adoption) => {
-            state.ledger.ext.indexed.owe(Fences::all(), Revision::NONE);
-            recover::adopt(adoption, at, state)
-        }
-        Command::Revert(reversion) => {
-            index::note_giving_up(&reversion.keys, state);
-            state.ledger.ext.indexed.owe(Fences::all(), Revision::NONE);
-            recover::revert(reversion, at, state)
-        }
+        Command::Adopt(adoption) => recover::adopt(adoption, at, state),
+        Command::Revert(reversion) => recover::revert(reversion, at, state),
         Command::Mend(mending) => mend::apply(&mending, at, state),
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Activate(format) => activate::apply(format, state),

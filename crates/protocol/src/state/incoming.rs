@@ -23,7 +23,7 @@ pub struct PartialPayload {
     /// How many bytes of the stream have been applied.
     offset: u64,
     pub decoder: Decoder,
-    pub nodes: Vec<NodeImage>,
+    nodes: Vec<NodeImage>,
 }
 
 impl Incoming {
@@ -39,6 +39,11 @@ impl Incoming {
         let payload = self.0.get_mut(&giver).filter(follows)?;
         payload.offset = piece.end();
         Some(payload)
+    }
+
+    /// Returns the nodes of a payload that a piece has [continued](Incoming::continued_by).
+    pub fn nodes_from(&mut self, giver: GroupId) -> &mut Vec<NodeImage> {
+        &mut self.0.get_mut(&giver).expect("a payload has begun").nodes
     }
 
     /// Returns how many bytes of `stream` have been applied.

@@ -90,6 +90,23 @@ extension! {
     }
 }
 
+// A new field does not compile until it is listed here. If it says anything about keys, give it a kind in `ops::travel`.
+const _: fn(GroupMeta) = |ledger| {
+    let GroupMeta { sessions, handoffs, incoming, roster, partial_reversion, ext } = ledger;
+    let GroupMetaExt {
+        format,
+        last_revision,
+        indexed,
+        entries_lost_in,
+        givers,
+        removals,
+        rebuilt,
+        committed,
+    } = ext;
+    let _travels = (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt);
+    let _stays = (handoffs, incoming, roster, partial_reversion, format, committed);
+};
+
 impl GroupMeta {
     /// Becomes `new`, in such a way that the next checkpoint leaves no row of the old one.
     pub fn replace(&mut self, new: GroupMeta) {

@@ -3,6 +3,7 @@
 //! A replica applies its log without reading its disk, so the leader judges which keys clients have changed since the merge read them.
 //! As with a [conditional write](crate::ops::records::conditions), Raft commits the entry behind exactly the commands that it has seen.
 
+use rightlink_wire::{index_keys};
 use rightlink_tree::{Fences, High, Level, Point, Records, Revision};
 
 use super::recover::reply;
@@ -12,7 +13,7 @@ use crate::admin::recovery::{SOUND_PART_BYTES, end_of_part};
 use crate::env::Env;
 use crate::ops::records::unapplied::{self, Unapplied};
 use crate::ops::records::write;
-use crate::ops::{Applied, Proposals, index};
+use crate::ops::{Applied, Proposals};
 use crate::persist::Unread;
 use crate::recovery::RecoveryReply;
 use crate::state::{Cause, GroupMeta, GroupState};
@@ -42,7 +43,7 @@ pub fn read(
     let served = nodes.extent(Level::LEAF, Point::At(&keys.low)).and_then(|extent| extent.intersect(keys));
     let Some(served) = served else { return Ok(RecoveryReply::Outdated) };
     // The keys in the range of the parcel index may be its entries.
-    let (keys, rebuilt) = match served.without(&index::entry::range()).find(|part| part.low == served.low) {
+    let (keys, rebuilt) = match served.without(&index_keys()).find(|part| part.low == served.low) {
         Some(keys) => ledger.ext.rebuilt.first_among(&keys),
         None => (served, None),
     };
@@ -183,7 +184,7 @@ pub fn apply(mending: &Mending, at: Index, state: &mut GroupState) -> Applied {
 fn is_current(Mending { keys, was, changes, .. }: &Mending, state: &GroupState) -> bool {
     state.nodes.extent(Level::LEAF, Point::At(&keys.low)).is_some_and(|extent| extent.encloses(keys))
         && !keys.is_empty()
-        && !keys.overlaps(&index::entry::range())
+        && !keys.overlaps(&index_keys())
         && changes.within(keys).len() == changes.len()
         && state.ledger.ext.rebuilt.first_among(keys) == (keys.clone(), Some(*was))
 }

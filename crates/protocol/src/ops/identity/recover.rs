@@ -15,10 +15,10 @@ use crate::admin::merge::Cutoff;
 use crate::admin::recovery::{RemnantExt, SOUND_PART_BYTES, SoundPart, end_of_part};
 use crate::base::dated::TimeOfDay;
 use crate::base::identity::history::History;
-use crate::base::planted::planted;
 use crate::consensus::Consensus;
 use crate::env::{Env, Storage};
 use crate::ops::records::revisions;
+use crate::ops::travel::{self, Event};
 use crate::ops::tree::{handoff, split};
 use crate::ops::{Applied, Command, Proposals, index};
 use crate::persist::{Pages, Unread};
@@ -74,12 +74,9 @@ fn top(nodes: &Nodes) -> Option<(Level, bool)> {
 /// Makes the successor the home of nodes that the recovery has built.
 pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
     let Adoption { recovery, nodes } = adoption;
+    travel::follow(Event::Adopting(recovery), state);
     if !state.ledger.handoffs.is_paused_by(recovery) {
         return superseded();
-    }
-    // The lost groups' memory of write ids is gone with them, so no retry from before may be applied.
-    if !planted!(KeepWriteIdsAfterLoss) {
-        state.ledger.sessions.raise_floor(recovery.first_stamp());
     }
     for (position, NewNode { header, contents, ext }) in nodes.into_iter().enumerate() {
         let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
@@ -97,9 +94,7 @@ pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
         state.nodes.note(if header.is_root { Moment::RootRebuilt } else { Moment::NodeRebuilt });
         let duties =
             Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
-        if let Some(rebuilt) = ext.rebuilt {
-            state.ledger.ext.rebuilt.set(header.fences.clone(), rebuilt);
-        }
+        travel::follow(Event::Adopted(&header.fences, ext.rebuilt), state);
         let node = build(header, contents, ext.rebuilt.is_some(), at, &mut state.ledger);
         state.nodes.insert(Node { duties, ..node });
     }
@@ -155,6 +150,7 @@ pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) 
 ///
 /// A leaf that is too large for one entry is split. One in a handoff cannot be, so its parts are gathered until the last.
 pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Applied {
+    travel::follow(Event::GivingUp { keys: &reversion.keys, salvages: true }, state);
     let GroupState { nodes, ledger, .. } = state;
     let leaf = nodes.covering(Level::LEAF, Point::At(&reversion.keys.low));
     let Some(leaf) = leaf
@@ -180,8 +176,8 @@ pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Ap
     }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
     let reverted = build(header, Contents::Records(reversion.records), false, at, ledger);
-    ledger.note_removal(Cause::GiveUp, reverted.fences());
-    nodes.insert(Node { duties, leaving, ..reverted });
+    travel::follow(Event::GivenUp(reverted.fences()), state);
+    state.nodes.insert(Node { duties, leaving, ..reverted });
     Applied::Done(AdminReply::Done.into())
 }
 

@@ -3,10 +3,10 @@
 //! So a parcel's entries are neighbours, oldest first. A long parcel id is cut short, which is harmless since each record is read.
 
 use rightlink_tree::Key;
+pub use rightlink_wire::parcel_of;
 use rightlink_wire::{
     DEPOT_BYTES, INDEX_START, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
 };
-pub use rightlink_wire::{index_keys as range, parcel_of};
 
 /// A scan's time and depot, both big-endian. They order the scans of one parcel.
 pub type Position = [u8; PREFIX_BYTES];

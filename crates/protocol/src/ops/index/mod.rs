@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
 pub use self::sweep::IndexSweep;
-pub use self::transfer::{Handed, build_of, keys_of_records, note_letting_go, records_among, take_over};
+pub use self::transfer::{
+    Handed, build_of, keys_of_records, make_way, note_letting_go, records_among, take_over,
+};
 use super::Applied;
 use super::records::{clear, write};
 use crate::base::codec;

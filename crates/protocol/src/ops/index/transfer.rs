@@ -3,15 +3,16 @@
 //! A key in the index's range is an entry if its group has the index on, and a user's record otherwise. So leaves go with the
 //! build under which they were let go of. Where two builds disagree the records win, since entries can be made again.
 
-use rightlink_tree::{Fact, Fences, Level, Record, Records, Revision};
+use rightlink_tree::{Fences, Level, Record, Records, Revision};
 use rightlink_wire::index_keys;
 use serde::{Deserialize, Serialize};
 
 use super::{drop_entries, entry, switch};
 use crate::base::planted::planted;
 use crate::message::leaves::Run;
+use crate::ops::travel::Arrival;
 use crate::roster::IndexBuild;
-use crate::state::{GroupMeta, GroupState, Indexed, Nodes, Outgoing, Staged};
+use crate::state::{GroupMeta, GroupState, Indexed, Outgoing, Staged};
 use crate::{Format, Index};
 
 /// What a handoff says of the index.
@@ -94,22 +95,21 @@ pub fn note_letting_go(keys: &Fences, state: &mut GroupState) {
     }
 }
 
-/// Takes over a run by `settle_in`, together with its debt. It `brings_keys` if it has any in the index's range that another
-/// group has kept.
-pub fn take_over(
-    run: &Fact,
-    handed: Option<Handed>,
-    brings_keys: bool,
-    at: Index,
-    state: &mut GroupState,
-    settle_in: impl FnOnce(&mut Nodes),
-) {
-    let Handed { build, since, covers_every_date } = handed.unwrap_or_default();
-    let is_ahead_of_giver = state.ledger.format() >= Format::V10 && !covers_every_date;
+/// Whether the index takes no notice of the arrival. Before format 9 it took none of a run that was taken back.
+fn overlooks(arrival: &Arrival<'_>, ledger: &GroupMeta) -> bool {
+    arrival.is_taken_back && ledger.format() < Format::V9
+}
+
+/// Reconciles the group's build with that of a run whose nodes are about to be added.
+pub fn make_way(arrival: &Arrival<'_>, state: &mut GroupState) {
+    if overlooks(arrival, &state.ledger) {
+        return;
+    }
+    let Arrival { run, at, index: Handed { build, .. }, brings_index_keys, .. } = *arrival;
     let is_in_range = reaches_in(&Run::of(run));
     if is_in_range && state.ledger.format() < Format::V9 {
         switch(build, at, state);
-    } else if brings_keys && !build.is_on() && state.ledger.ext.indexed.build.is_on() {
+    } else if brings_index_keys && !build.is_on() && state.ledger.ext.indexed.build.is_on() {
         make_way_for_records(build, at, state);
     }
     // These leaves may have been found vacant already, so they must take no put here either.
@@ -117,11 +117,20 @@ pub fn take_over(
         state.ledger.handoffs.keep_index_build(state.ledger.ext.indexed.build);
         switch(reservation, at, state);
     }
-    settle_in(&mut state.nodes);
+}
+
+/// Drops the entries of a run that has just been added, if they are of another build, and takes over its debt.
+pub fn take_over(arrival: &Arrival<'_>, state: &mut GroupState) {
+    if overlooks(arrival, &state.ledger) {
+        return;
+    }
+    let Arrival { run, at, index: Handed { build, since, covers_every_date }, brings_index_keys, .. } =
+        *arrival;
+    let is_ahead_of_giver = state.ledger.format() >= Format::V10 && !covers_every_date;
     let ext = &mut state.ledger.ext;
-    if is_in_range && build.is_on() && build.switches != ext.indexed.build.switches {
+    if reaches_in(&Run::of(run)) && build.is_on() && build.switches != ext.indexed.build.switches {
         drop_entries(&run.fences, at, &mut state.nodes);
-        if brings_keys {
+        if brings_index_keys {
             ext.note_lost_entries(build);
         }
     }
@@ -171,9 +180,9 @@ mod tests {
         let (run, leaf) =
             (header.fact(FIRST_GROUP), Node::new(header, Body::Leaf(Leaf::new(records.into())), Index(5)));
         let handed = Handed { build: IndexBuild { switches, ..IndexBuild::default() }, ..Handed::default() };
-        take_over(&run, Some(handed), true, Index(5), state, |nodes| {
-            handoff::settle_in([leaf], &run, Index(5), nodes)
-        });
+        let arrival =
+            Arrival { run: &run, at: Index(5), is_taken_back: false, index: handed, brings_index_keys: true };
+        handoff::settle_in([leaf], &arrival, state);
         Run::of(&run)
     }
 
@@ -199,9 +208,15 @@ mod tests {
                 ext: Default::default(),
             };
             let leaf = Node::new(run.clone(), Body::Leaf(Leaf::new(Records::default().into())), Index(5));
-            take_over(&run_fact, Handed::of(&open, &giver.ledger), false, Index(5), &mut receiver, |nodes| {
-                handoff::settle_in([leaf], &run_fact, Index(5), nodes)
-            });
+            let index = Handed::of(&open, &giver.ledger).unwrap_or_default();
+            let arrival = Arrival {
+                run: &run_fact,
+                at: Index(5),
+                is_taken_back: false,
+                index,
+                brings_index_keys: false,
+            };
+            handoff::settle_in([leaf], &arrival, &mut receiver);
             receiver
         };
 

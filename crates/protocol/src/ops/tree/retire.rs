@@ -27,11 +27,12 @@ use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::identity::recover;
-use crate::ops::index::{self, Handed};
+use crate::ops::index::Handed;
+use crate::ops::travel::Arrival;
 use crate::ops::{Applied, Command, Proposals};
 use crate::roster::Stage;
 use crate::state::{GroupState, Nodes};
-use crate::{Format, Index, Moment, Time};
+use crate::{Index, Moment, Time};
 
 /// A run is this part of the largest allowed, since requests for it wait and there is no hurry.
 const RUN_FRACTION: usize = 8;
@@ -67,12 +68,9 @@ pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) ->
         let forwarding = &open.forwarding;
         state.nodes.note(Moment::RunTakenBack);
         let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
-        let settle_in = |own: &mut Nodes| handoff::settle_in(nodes, forwarding, at, own);
-        if state.ledger.format() >= Format::V9 {
-            index::take_over(forwarding, Handed::of(&open, &state.ledger), false, at, state, settle_in);
-        } else {
-            settle_in(&mut state.nodes);
-        }
+        let index = Handed::of(&open, &state.ledger).unwrap_or_default();
+        let arrival = Arrival { run: forwarding, at, is_taken_back: true, index, brings_index_keys: false };
+        handoff::settle_in(nodes, &arrival, state);
     }
     Applied::Nothing
 }

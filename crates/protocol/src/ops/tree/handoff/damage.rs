@@ -10,8 +10,9 @@ use rightlink_tree::{Fences, LeafRevisions, Level};
 use crate::Index;
 use crate::admin::AdminReply;
 use crate::ops::Applied;
+use crate::ops::travel::{self, Event};
 use crate::persist::Pages;
-use crate::state::{Body, Cause, GroupState, Leaf, Node, Nodes};
+use crate::state::{Body, GroupState, Leaf, Node, Nodes};
 
 /// Whether `keys` hold nothing but whole leaves that were let go of, and that this replica cannot read.
 pub fn may_empty(keys: &Fences, nodes: &Nodes, pages: &Pages) -> bool {
@@ -21,14 +22,14 @@ pub fn may_empty(keys: &Fences, nodes: &Nodes, pages: &Pages) -> bool {
 
 /// Empties the leaves within `keys` that were let go of. They keep their fences and versions.
 pub fn empty_leaving(keys: &Fences, at: Index, state: &mut GroupState) -> Applied {
-    let GroupState { nodes, ledger, .. } = state;
-    let revisions = LeafRevisions::of_erasure(ledger.next_revision());
-    let leaving = nodes.overlapping(Level::LEAF, keys).filter(|leaf| is_leaving_within(keys, leaf));
+    travel::follow(Event::GivingUp { keys, salvages: false }, state);
+    let revisions = LeafRevisions::of_erasure(state.ledger.next_revision());
+    let leaving = state.nodes.overlapping(Level::LEAF, keys).filter(|leaf| is_leaving_within(keys, leaf));
     for fences in leaving.map(|leaf| leaf.fences().clone()).collect::<Vec<_>>() {
-        ledger.note_removal(Cause::GiveUp, &fences);
-        for Node { header, duties, .. } in nodes.remove_overlapping(Level::LEAF, &fences) {
+        travel::follow(Event::GivenUp(&fences), state);
+        for Node { header, duties, .. } in state.nodes.remove_overlapping(Level::LEAF, &fences) {
             let empty = Node::new(header, Body::Leaf(Leaf::empty()), at).with_revisions(revisions);
-            nodes.insert(Node { leaving: true, duties, ..empty });
+            state.nodes.insert(Node { leaving: true, duties, ..empty });
         }
     }
     Applied::Done(AdminReply::Done.into())

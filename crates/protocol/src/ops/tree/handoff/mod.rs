@@ -13,7 +13,7 @@
 //!   logs Arrived, and drops the nodes
 //! ```
 //!
-//! The *payload* is the run's nodes and the write ids that concern them. It is a [stream](crate::transfer), and most fit
+//! The *payload* is the run's nodes and [the state that follows them](travel). It is a [stream](crate::transfer), and most fit
 //! in one piece. Only two log entries matter for safety: `LetGo`, and the one with the last piece. After `LetGo` there is
 //! no way back: whoever leads the giver sends the payload until it is taken. This file and [`payload`] have what every
 //! replica does with those entries, and [`Giver`] and [`Receiver`] are the two leaders.
@@ -28,14 +28,15 @@ use rightlink_tree::{Fact, GroupId, Level, Link, Point, Version};
 
 pub use self::damage::{empty_leaving, may_empty};
 pub use self::giver::Giver;
-pub use self::payload::take_piece;
+pub use self::payload::{PayloadItem, take_piece};
 pub use self::receiver::Receiver;
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::message::Message;
 use crate::message::leaves::{HandoffMessage, Run};
-use crate::ops::{Applied, index};
+use crate::ops::Applied;
+use crate::ops::travel::{self, Arrival, Event};
 use crate::persist::{Pages, Unread};
 use crate::state::{Duties, GroupState, Leaf, Node, Nodes, Outgoing};
 use crate::{Index, Limits, Moment};
@@ -99,14 +100,16 @@ pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, l
     }
     let forwarding =
         Fact { level: run.level, fences: run.fences.clone(), version: newest.after_move(), group: receiver };
-    index::note_letting_go(&run.fences, state);
+    travel::follow(Event::LettingGo(&run.fences), state);
     state.ledger.handoffs.give(forwarding, limits.forwarding_facts_kept);
     state.nodes.note(Moment::LetGo);
     Applied::Reshaped(|counters| &mut counters.handoffs)
 }
 
-/// Makes this group the home of a run that was let go of with `forwarding`.
-pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Index, nodes: &mut Nodes) {
+/// Makes this group the home of a run that was let go of.
+pub fn settle_in(run: impl IntoIterator<Item = Node>, arrival: &Arrival<'_>, state: &mut GroupState) {
+    travel::follow(Event::Arriving(arrival), state);
+    let (forwarding, at, nodes) = (arrival.run, arrival.at, &mut state.nodes);
     let link = Link { version: forwarding.version.next(), group: nodes.group() };
     for Node { mut header, body, undated, ext, .. } in run {
         header.version = link.version;
@@ -120,6 +123,7 @@ pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Ind
         let duties = Duties { unposted: !header.is_root, unlinked };
         nodes.insert(Node { duties, undated, ext, ..Node::new(header, body, at) });
     }
+    travel::follow(Event::Arrived(arrival), state);
 }
 
 pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
@@ -136,9 +140,8 @@ pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl F
         state.nodes.note(moment);
         let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
-        // Keys that have come back meanwhile are no longer among them.
         let leaves = dropped.iter().filter(|_| forwarding.level == Level::LEAF);
-        leaves.for_each(|leaf| state.ledger.ext.rebuilt.forget(leaf.fences()));
+        leaves.for_each(|leaf| travel::follow(Event::Left(leaf.fences()), state));
         let build = ext.index_build.unwrap_or(state.ledger.ext.indexed.build);
         state.departed_runs.extend((forwarding.level == Level::LEAF).then_some((dropped, build)));
     }

@@ -1,6 +1,7 @@
 //! What a handoff carries: the giver's leader writes it into a stream, and every replica of the receiver applies it.
 
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Revision};
+use rightlink_wire::index_keys;
 use serde::{Deserialize, Serialize};
 
 use super::settle_in;
@@ -9,7 +10,9 @@ use crate::base::planted::planted;
 use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::ops::Applied;
-use crate::ops::index::{self, Handed};
+use crate::ops::index::Handed;
+use crate::ops::travel::kinds::{Histories, ParcelIndex, Removals, Revisions, Salvages, WriteIds};
+use crate::ops::travel::{self, Arrival, Departure, Travelling};
 use crate::roster::IndexBuild;
 use crate::state::{
     Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, RebuiltRanges, Sessions,
@@ -25,7 +28,6 @@ const STEPS_PER_POLL: usize = 256;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum PayloadItem {
     Node(NodeImage),
-    /// Without these, a retry that followed the leaves would be applied a second time.
     Sessions(Sessions),
     /// The payload is complete. This is the forwarding fact of its run.
     End(Fact),
@@ -102,20 +104,8 @@ impl PayloadCursor {
                     *self = if start > 0 { PayloadCursor::SessionsBefore(start) } else { PayloadCursor::End };
                 }
                 PayloadCursor::End => {
-                    push(sender, state, &PayloadItem::LastRevision(state.ledger.last_revision()));
-                    if state.ledger.ext.entries_lost_in.is_on() {
-                        push(sender, state, &PayloadItem::EntriesLost(state.ledger.ext.entries_lost_in));
-                    }
-                    if forwarding.level == Level::LEAF {
-                        let givers =
-                            state.ledger.ext.givers.passed_on_by(state.group(), log.applied_ending());
-                        push(sender, state, &PayloadItem::Givers(givers));
-                        let removals = state.ledger.ext.removals.passed_on(&forwarding.fences);
-                        push(sender, state, &PayloadItem::Removals(removals));
-                        let rebuilt = state.ledger.ext.rebuilt.passed_on(&forwarding.fences);
-                        if !rebuilt.is_empty() {
-                            push(sender, state, &PayloadItem::Rebuilt(rebuilt));
-                        }
+                    for item in travel::pack(&Departure { run: forwarding, state, log }) {
+                        push(sender, state, &item);
                     }
                     let end = match Handed::of(handoff, &state.ledger) {
                         Some(handed) if handed.covers_every_date => {
@@ -163,21 +153,17 @@ pub fn take_piece(
         };
         match item {
             PayloadItem::Format(format) => ledger.ext.activate(format),
-            PayloadItem::LastRevision(_) if planted!(ForgetRevisionsOnMove) => {}
-            PayloadItem::LastRevision(last) => ledger.ext.advance_revisions(last),
-            PayloadItem::EntriesLost(build) => ledger.ext.note_lost_entries(build),
-            PayloadItem::Givers(_) if planted!(ForgetGiversOnMove) => {}
-            PayloadItem::Givers(givers) => ledger.ext.givers.merge(givers),
-            PayloadItem::Removals(notes) => ledger.ext.removals.take_over(&notes),
-            PayloadItem::Rebuilt(ranges) => ledger.ext.rebuilt.take_over(ranges),
-            PayloadItem::Node(node) => payload.nodes.push(node),
-            PayloadItem::Sessions(_) if planted!(ForgetWriteIdsOnMove) => {}
-            // Write ids need not wait for the nodes. That a write was applied is true whoever has its key.
-            PayloadItem::Sessions(sessions) => ledger.sessions.merge(sessions),
+            PayloadItem::Node(node) => ledger.incoming.nodes_from(giver).push(node),
+            PayloadItem::Sessions(batch) => WriteIds::unpack(batch, ledger),
+            PayloadItem::LastRevision(last) => Revisions::unpack(last, ledger),
+            PayloadItem::EntriesLost(build) => ParcelIndex::unpack(build, ledger),
+            PayloadItem::Givers(givers) => Histories::unpack(givers, ledger),
+            PayloadItem::Removals(notes) => Removals::unpack(notes, ledger),
+            PayloadItem::Rebuilt(ranges) => Salvages::unpack(ranges, ledger),
             PayloadItem::End(forwarding)
             | PayloadItem::EndWithIndex(forwarding, _)
             | PayloadItem::EndWithWholeIndex(forwarding, _) => {
-                let nodes = std::mem::take(&mut payload.nodes);
+                let nodes = std::mem::take(ledger.incoming.nodes_from(giver));
                 ledger.incoming.forget(giver);
                 return take_over(giver, number, &forwarding, nodes, handed, at, state);
             }
@@ -202,13 +188,12 @@ fn take_over(
     }
     state.nodes.note(Moment::TakenOver);
     make_room(forwarding, at, state);
-    let range = index::entry::range();
-    let brings_keys =
+    let range = index_keys();
+    let brings_index_keys =
         nodes.iter().filter_map(NodeImage::leaf).any(|records| records.within(&range).len() > 0);
-    let run = nodes.into_iter().map(|image| image.map_leaf(Leaf::new));
-    index::take_over(forwarding, handed, brings_keys, at, state, |nodes| {
-        settle_in(run, forwarding, at, nodes)
-    });
+    let index = handed.unwrap_or_default();
+    let arrival = Arrival { run: forwarding, at, is_taken_back: false, index, brings_index_keys };
+    settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), &arrival, state);
     Applied::Nothing
 }
 
