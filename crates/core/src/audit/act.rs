@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, Revision};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, DEPOT_BYTES, PREFIX_BYTES};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
@@ -224,5 +224,5 @@ impl Act {
 
 /// Says whether these are the keys of one depot before some time.
 fn is_expiry(keys: &Fences) -> bool {
-    keys.high.key().is_some_and(|high| high.len() == 12 && high[..4] == keys.low[..])
+    keys.high.key().is_some_and(|high| high.len() == PREFIX_BYTES && high[..DEPOT_BYTES] == keys.low[..])
 }

@@ -3,8 +3,8 @@
 //! A replica applies its log without reading its disk, so the leader judges which keys clients have changed since the merge read them.
 //! As with a [conditional write](crate::ops::records::conditions), Raft commits the entry behind exactly the commands that it has seen.
 
-use rightlink_wire::{index_keys};
 use rightlink_tree::{Fences, High, Level, Point, Records, Revision};
+use rightlink_wire::index_keys;
 
 use super::recover::reply;
 use crate::Index;

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
-use rightlink_wire::{ChangePage, Changes};
+use rightlink_wire::{ChangePage, Changes, depot_around, depot_below};
 
 use super::changes::{Room, Source};
 use super::expire::Expiry;
@@ -276,18 +276,11 @@ impl Block {
 
 /// Returns a number that rises with the key, and is its depot if it has one.
 fn depot_of(key: &[u8]) -> usize {
-    key.first_chunk().map_or_else(|| depot_before(key), |&depot| u32::from_be_bytes(depot) as usize)
-}
-
-/// Returns the depot of the keys just before a bound of at most four bytes.
-fn depot_before(bound: &[u8]) -> usize {
-    let padded = std::array::from_fn(|place| bound.get(place).copied().unwrap_or(0));
-    (u32::from_be_bytes(padded) as usize).saturating_sub(1)
+    depot_around(key).unwrap_or(0) as usize
 }
 
 fn depots_of(keys: &Fences) -> RangeInclusive<usize> {
-    let last = |high: &Key| if high.len() > 4 { depot_of(high) } else { depot_before(high) };
-    depot_of(&keys.low)..=keys.high.key().map_or(u32::MAX as usize, last)
+    depot_of(&keys.low)..=keys.high.key().map_or(u32::MAX, |high| depot_below(high)) as usize
 }
 
 #[cfg(test)]
