@@ -17,6 +17,7 @@ that the work began from.
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [a-partial-answer-taken-for-a-wrong-one](a-partial-answer-taken-for-a-wrong-one.md) | Why a lookup of 375 pages failed a check once |
 | [declared-operations](declared-operations.md) | Each operation declares itself once, and failures have typed reasons |
+| [layout-and-travel](layout-and-travel.md) | One module for the layout of keys, and one trait for the state that follows a range |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 
