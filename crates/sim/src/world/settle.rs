@@ -110,7 +110,7 @@ impl World {
             .for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
     }
 
-    /// Saves a stash that `status` lists, if a group has leapt past its machine or a recovery has rebuilt some of its keys.
+    /// Saves a stash that `status` lists, if a group has leapt past its machine or it [looks rebuilt](World::looks_rebuilt).
     /// No other stash gets such help.
     fn save_stashes(&mut self) -> Result<(), Violation> {
         let may_be_due = |(id, machine): (MachineId, &Machine)| {
@@ -123,13 +123,19 @@ impl World {
         for (id, groups) in diagnosis::unsalvaged(&self.status(World::run_for)?) {
             for &stash in groups.iter().filter(|&&group| is_stash(group)) {
                 if self.watch.has_leapt_past(id)
-                    || self.read_remains(id, stash)?.iter().any(|leaf| self.has_rebuilt(&leaf.fences))
+                    || self.read_remains(id, stash)?.iter().any(|leaf| self.looks_rebuilt(&leaf.fences))
                 {
                     self.save_replica(id, stash)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// Whether a recovery has rebuilt any of these keys, or rebuilt so many ranges that the roster joined two across them.
+    fn looks_rebuilt(&self, keys: &Fences) -> bool {
+        let widened = self.roster().ranges_at_risk().iter().filter(|ranges| ranges.is_widened);
+        self.has_rebuilt(keys) || widened.flat_map(|ranges| &ranges.list).any(|range| range.overlaps(keys))
     }
 
     fn statuses(&self) -> Vec<(MachineId, ReplicaStatus)> {
