@@ -107,7 +107,8 @@ impl Machine {
                     if !matches!(message, AuditMessage::Digest(_)) {
                         self.beat.stir(now, self.env.is_crowded);
                     }
-                    let is_for_this_start = to_start == Some(self.env.start);
+                    // `49cb1986` names no start to a machine with which it shares no group.
+                    let is_for_this_start = to_start.is_none_or(|start| start == self.env.start);
                     self.audit_spread.handle(
                         (from, from_start),
                         is_for_this_start,

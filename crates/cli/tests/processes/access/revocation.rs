@@ -30,6 +30,21 @@ fn revoke_without_the_third(cluster: &Cluster, name: &str) {
     cluster.run(&format!("cert revoke {name} --timeout 2s")).fails(4, &complaint);
 }
 
+/// The two have passed no restart check, and so have no sure list. The runbook's way out of a power cut must work all the same.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_admin_can_vouch_for_a_bare_majority_that_has_rebooted() {
+    let cluster = Cluster::up(3, "--secure");
+    cluster.run("put hello world").succeeds();
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    let marks = (1..=3).filter_map(|machine| rightlink_disk::mark_path(cluster.id(), MachineId(machine)));
+    marks.for_each(|mark| std::fs::remove_file(mark).unwrap());
+    cluster.local.start(&[0, 1]).unwrap();
+    let command = format!("vouch {} {}", cluster.local.address(0), cluster.local.address(1));
+    until("status gives the command", || cluster.run("status").stdout.contains(&command)).await;
+    cluster.run(&command).succeeds();
+    until("they serve", || cluster.run("get hello").stdout.trim_end() == "world").await;
+}
+
 /// The other four are a quorum, but the fifth may be serving behind a partition (bug 45).
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revocation_succeeds_only_once_every_machine_has_it() {

@@ -84,7 +84,7 @@ impl Spread {
         }
     }
 
-    /// Takes a message from one start of a machine. `is_for_this_start` says whether it was addressed to this process.
+    /// Takes a message from one start of a machine. `is_for_this_start` is false if it names another process.
     pub fn handle(
         &mut self,
         (from, start): (MachineId, Start),
