@@ -46,3 +46,5 @@ We first meant to keep the duty in the mark, as that of an invented group. The l
 `/readyz` can lag by one ping if the machine that returns shares no group with the new disk. A rollback does not know that it has lost data, and asks only its partners.
 
 On real processes the last release kept 213 and 361 of 3,000 acts in the two cases of `fixed/528-ready-without-the-whole-trail.py`, and this one keeps all. `entries_outlive_a_disk_that_is_replaced_as_soon_as_its_machine_has_returned` adds twelve machines and the second restart.
+
+At first we took only answers that named this start. But `49cb1986` names none to a machine with which it shares no group, so an upgraded node of twelve never became ready (`fixed/528-ready-beside-the-last-release.py`). An answer that names no start now counts, so a late one from that release still can.
