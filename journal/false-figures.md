@@ -19,6 +19,7 @@ The pass reads 320 KiB a second for each replica while its machine is at work, w
 
 A first version also read segments that awaited their layout, and took their pages from under the compactor: 537 waited in `few_segments_wait_on_a_follower_whose_disk_is_slow`. It now leaves those to the next pass.
 The pass also finds damage before the scrub does. `the_sound_pages_of_all_replicas_are_put_together` needs damage to stay unseen for six seconds, so it now puts the pass off, with the same faults and demands.
+So does the script `count-on-cold-leaves`, which otherwise stopped catching its planted bug.
 
 ## `status` counted entries of the parcel index
 

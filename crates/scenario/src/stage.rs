@@ -55,6 +55,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let limits = Limits {
         checkpoint_interval: Duration::from_millis(line.option_or("checkpoint-ms", 500)?),
         shortest_scrub_rest: Duration::from_secs(line.option_or("scrub-s", 60)?),
+        recount_rest: Duration::from_secs(line.option_or("recount-s", usual.limits.recount_rest.as_secs())?),
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
