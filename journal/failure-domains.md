@@ -34,6 +34,10 @@ Replicas apply the planner themselves, so all of this begins with format 10. We 
 
 We first let the roster's group have five members whenever no zone and no host would need three. Random layouts showed that the two demands can conflict: with one host in each of two small zones, the planner preferred a third member in the large zone to a second on one host. It now has five only if there are five hosts for them. Three members on three hosts survive as many losses of hosts as five would.
 
+## What it does not change
+
+If every machine is short of memory, a repair still goes by the size of each one's average replica, and prefers the free zone. That can take a machine past its limit on leaves, which stops the puts of its groups. In the simulator one layout left the lone machine at 93% and another at 106%, while the others stayed near 55%. We had asserted that it stays within its limit, which held only by the luck of the layout. Giving such seats back needs the groups' sizes in the roster, or they would go to and fro.
+
 ## Tests
 
 `no_host_holds_a_majority_whatever_the_zones_and_the_shards` runs 300 random layouts through joins, drains and losses. `no_step_of_a_repair_gives_a_zone_a_majority_while_a_lone_machine_has_room` looks at each step. The cases `tests/known-issues/fixed/70-*` use real nodes, with a small disk and with an upgrade.
