@@ -40,4 +40,4 @@ A third large kind would be the time to share that.
 ## How we checked
 
 We compared the checksums of `rightlink-sim --seed N --trace --messages` before and after. For the layout, 48 runs with 6.5 GB of traces were the same. For the travelling state, 88 runs with 14.5 GB were: seeds 0 to 59, and seeds 1 to 4 of seven kinds.
-All 88 had handoffs, 32 had a recovery, and 10 had leaves that came back before their receipt. We saw no take-back in them, and no leaf that was given up. The scripts and the simulator's tests of damage cover those.
+All 88 had handoffs, 32 had a recovery, and 10 had leaves that came back before their receipt. We saw no take-back in them, and no leaf that was given up. The simulator's tests in `whole_index.rs` and `damage.rs` cover those.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rightlink_tree::{Fences, High, Key, Revision, first_bytes};
+use rightlink_tree::{Fences, High, Key, Revision};
+use rightlink_wire::depot_from;
 use serde::{Deserialize, Serialize};
 
 /// The last revision at which one cause may have removed each key.
@@ -83,10 +84,9 @@ impl Notes {
     /// Joins neighbours until the notes fit into `room`, the oldest first. It covers a depot that had no note only as a last resort.
     pub fn join_nearest(&mut self, room: usize) {
         let Some(mut excess) = self.bytes().checked_sub(room) else { return };
-        let depot = |key: &Key| u32::from_be_bytes(first_bytes(key));
         let pairs = self.by_low.values().zip(self.by_low.iter().skip(1));
         let mut gaps = Vec::from_iter(pairs.filter_map(|((end, left), (low, (_, right)))| {
-            Some((depot(low) - depot(end.key()?), *left.max(right), low.clone()))
+            Some((depot_from(low) - depot_from(end.key()?), *left.max(right), low.clone()))
         }));
         gaps.sort_unstable();
         for (.., low) in gaps {
