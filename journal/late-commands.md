@@ -82,5 +82,6 @@ To refuse the write in the first run, it must refuse it in the second. A live co
 | **A note on the command's computer, which the next command heeds** | Chosen. A script that kills a command and tries again is the usual case |
 
 A command notes until when its writes may land, in a locked file beside the marks (`cli/src/killed.rs`). `put`, `delete`, `expire`, `import` and `restore` first wait out any such file of their cluster that nobody holds. Commands that only read do not wait.
+At first a `restore` that was run again waited two minutes, since it gives each write twelve timeouts to outlast an outage. An attempt now names one timeout, and only a write that has been refused as late names all of its time.
 Commands also wait out SIGUSR1, SIGUSR2, SIGALRM and SIGXCPU now, as they did four other signals. D107 and the guide both say what is left: after a crash or SIGKILL, other writers must wait for the timeout.
 `a_command_waits_out_the_writes_of_one_that_was_killed_before_it` is the test.

@@ -105,10 +105,8 @@ fn pending_until(path: &Path) -> Option<Duration> {
 
 /// Returns the id that was given, or else that of the trial at the address.
 fn cluster_of(target: &Target) -> Option<ClusterId> {
-    let binding = target.binding().ok()?;
-    if binding.cluster().is_none() {
-        // Any answer will do, since it follows the machine's greeting.
-        _ = block_on(async { Ok(target.client().await?.stamp("").await?) });
-    }
+    let (binding, addresses, tls) =
+        (target.binding().ok()?, target.addresses().ok()?, target.credentials().ok()?);
+    _ = block_on(async { Ok(binding.identify(&addresses, target.timeout, tls.as_ref()).await?) });
     binding.cluster()
 }

@@ -138,7 +138,18 @@ impl Binding {
         timeout: Duration,
         tls: Option<&Credentials>,
     ) -> Result<(), Error> {
-        if addresses.len() < 2 || self.is_open || self.cluster().is_some() {
+        if addresses.len() < 2 { Ok(()) } else { self.identify(addresses, timeout, tls).await }
+    }
+
+    /// Does as [`Binding::compare`], and asks even a single machine.
+    #[doc(hidden)]
+    pub async fn identify(
+        &self,
+        addresses: &[Address],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+    ) -> Result<(), Error> {
+        if self.is_open || self.cluster().is_some() {
             return Ok(());
         }
         let comparison = self.comparison.get_or_init(|| async {

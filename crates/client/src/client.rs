@@ -103,7 +103,11 @@ impl Client {
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
         let mut secret = [0; 16];
         getrandom::fill(&mut secret).expect("the operating system has a source of randomness");
-        let router = Router::new(seed, &address.hosts).with_secret(secret).sharing(binding.receipts());
+        let timeout = timeout.min(MAX_TIMEOUT);
+        let router = Router::new(seed, &address.hosts)
+            .with_secret(secret)
+            .with_attempt_life(timeout)
+            .sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
         let has_dropped_writes = driver.has_dropped_writes.clone();
@@ -114,7 +118,7 @@ impl Client {
             driver,
             has_dropped_writes,
             lane,
-            timeout: timeout.min(MAX_TIMEOUT),
+            timeout,
             patience: Duration::ZERO,
             outwaits_writes: false,
             not_after: None,

@@ -263,7 +263,7 @@ async fn a_restore_that_is_killed_can_be_run_again_while_machines_fail() {
     let some_of = async |range| client.scan(range).next_page().await.unwrap();
     eventually("a restore was killed midway", async || {
         client.clear(Bytes::new(), None).await.unwrap();
-        let job = Job::start(&cluster, &format!("{restore} --parallel 1"));
+        let job = Job::start(&cluster, &format!("{restore} --parallel 1 --timeout 10s"));
         eventually("it wrote something", async || some_of(Default::default()).await).await;
         drop(job);
         (all_records(&cluster).await.len() < records.len() / 2).then_some(())

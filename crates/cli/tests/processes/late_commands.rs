@@ -4,7 +4,9 @@ use std::net::TcpListener;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
+use rightlink_client::{Client, Options};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::codec;
 use rightlink_wire::{Op, Outcome, Request, Response};
@@ -180,6 +182,46 @@ fn a_command_waits_out_the_writes_of_one_that_was_killed_before_it() {
         assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{first}: {outcome:?}");
         assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "confirmed");
     }
+}
+
+/// A restore gives each write twelve timeouts, to outlast an outage.
+#[test]
+fn a_restore_that_was_killed_is_waited_out_for_one_timeout() {
+    let cluster = Cluster::up(1, "");
+    let (machine, backup) = (cluster.local.address(0), cluster.dir().join("backup"));
+    for words in ["put k old", &format!("backup {}", backup.display()), "delete k"] {
+        cluster.run(words).succeeds();
+    }
+    let (sender, delayed) = mpsc::channel();
+    let keeps_writes = move |request: &mut Request| {
+        matches!(request.op, Op::Write { .. }).then(|| sender.send(request.clone()).ok()).is_none()
+    };
+    let relay = start_relay_of_requests(machine.clone(), keeps_writes, |_| {});
+    let words = format!("restore {} --timeout 3s --cluster {relay}", backup.display());
+    let mut command = cluster.command(&words).stderr(Stdio::null()).spawn().unwrap();
+    let late = delayed.recv_timeout(PATIENCE);
+    command.kill().and_then(|()| command.wait()).unwrap();
+    let said = cluster.run("delete k").stderr;
+    let seconds = said.split(' ').find_map(|word| word.parse::<u64>().ok());
+    assert!(seconds.unwrap_or(0) <= 4, "{said}");
+    let outcome = RawConnection::open(&machine).deliver(&late.unwrap()).outcome;
+    assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{outcome:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_that_came_too_late_is_sent_again_with_all_of_its_time() {
+    const TIMEOUT: Duration = Duration::from_millis(200);
+    let cluster = Cluster::up(1, "");
+    let slowly = |request: &mut Request| {
+        if matches!(request.op, Op::Write { .. }) {
+            std::thread::sleep(2 * TIMEOUT);
+        }
+        true
+    };
+    let relay = start_relay_of_requests(cluster.local.address(0), slowly, |_| {}).to_string();
+    let client = Client::connect(&[relay], Options { timeout: TIMEOUT, ..Options::default() }).await.unwrap();
+    client.with_timeout(PATIENCE).put("k", "slow").await.unwrap();
+    assert_eq!(cluster.run("get k").succeeds().trim(), "slow");
 }
 
 #[test]

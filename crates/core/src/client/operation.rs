@@ -131,6 +131,8 @@ struct Setbacks {
     rotate_from: Vec<Peer>,
     /// The latest failure says that the range is unavailable, and comes from a machine that is not cut off.
     is_down: bool,
+    /// An attempt came after its deadline.
+    has_lapsed: bool,
     /// No further attempt can do better.
     hopeless: bool,
     cause: Option<Box<Failure>>,
@@ -367,9 +369,16 @@ impl<T> Operation<T> {
     pub fn handle_lapse(&mut self, can_redate: bool) {
         if can_redate {
             self.deadline = self.latest_deadline;
+            self.setbacks.get_or_insert_default().has_lapsed = true;
         } else {
             self.setbacks.get_or_insert_default().hopeless = true;
         }
+    }
+
+    /// Returns until when an attempt of this write may land, if it leaves `now` and should have no longer than `life`.
+    pub fn end_of_attempt(&self, now: Time, life: Option<Duration>) -> Time {
+        let has_lapsed = self.setbacks.as_ref().is_some_and(|setbacks| setbacks.has_lapsed);
+        life.filter(|_| !has_lapsed).map_or(self.deadline, |life| self.deadline.min(now + life))
     }
 
     /// Makes no further attempt.

@@ -236,8 +236,9 @@ impl<T> Router<T> {
             _ if !writes => None,
             Some(given) => Some(self.clocks.restate(now, given, (peer, group))),
             None => {
-                self.writes_lapse_by = self.writes_lapse_by.max(operation.deadline);
-                self.clocks.deadline(now, operation.deadline, (peer, group))
+                let end = operation.end_of_attempt(now, self.attempt_life);
+                self.writes_lapse_by = self.writes_lapse_by.max(end);
+                self.clocks.deadline(now, end, (peer, group))
             }
         };
         let attribution = match &operation.purpose {

@@ -7,6 +7,7 @@ mod rollbacks;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_wire::{Address, Attribution, Caller, Op, Reading, Seen, SessionId, Stamp};
@@ -51,6 +52,8 @@ pub struct Router<T> {
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
     writes_lapse_by: Time,
+    /// See [`Router::with_attempt_life`].
+    attempt_life: Option<Duration>,
     pub(super) last_request: u64,
     rng: Rng,
     pub(super) effects: Vec<Effect<T>>,
@@ -90,6 +93,7 @@ impl<T> Router<T> {
             heard_at: Time::ZERO,
             fetching_stamp_until: Time::ZERO,
             writes_lapse_by: Time::ZERO,
+            attempt_life: None,
             last_request: 0,
             rng,
             effects: Vec::new(),
@@ -107,6 +111,12 @@ impl<T> Router<T> {
     pub fn with_secret(mut self, secret: [u8; 16]) -> Router<T> {
         self.session.secret = secret;
         self
+    }
+
+    /// Lets an attempt of its own writes land for no longer than this, however long their callers wait, until one of a write has
+    /// come too late. That bounds how long a sender that is killed can still change anything.
+    pub fn with_attempt_life(self, life: Duration) -> Router<T> {
+        Router { attempt_life: Some(life), ..self }
     }
 
     /// Keeps its receipts together with those of other routers.
