@@ -36,6 +36,9 @@ All were rejected on paper.
 ## What we got wrong
 
 - The exhaustive test failed at first. A record that the backup has with the same value must raise the cutoff too, or an earlier value from another backup replaces it.
+- What the operator took from a backup was at first an ordinary write, so a merge of a later backup took it for a client's and passed over it in silence. It is now stored like any merged record.
+- A backup from after the recovery at first never counted, which left out the records of a leaf that was given up later.
+- An independent reader found that a fork or a restore between two recoveries ended the doubt about what the first had lost, if the survivor had been idle since.
 - We built a search for a backup's last point before the recovery, so that a backup which had gone on would not hide the lost writes. Its test showed that no backup can be continued past a recovery, and we deleted it.
 - A note for each key that a merge deletes would have pushed out the notes of clients' deletes, which later steps of the same merge need. The leader now notes each run of neighbours in a leaf as one range.
 

@@ -234,3 +234,20 @@ async fn a_second_recovery_leaves_the_writes_in_doubt_that_the_first_one_lost() 
     cluster.run(&format!("restore {path} --merge --doubtful replace")).succeeds();
     assert_eq!(values(&cluster)[..2], ["new", "new"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_value_that_the_operator_took_from_one_backup_does_not_hide_that_of_a_later_one() {
+    let (cluster, place) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    let [earlier, later] = ["earlier", "later"].map(|name| format!("{}/{name}", place.path().display()));
+    leave_behind(&cluster).await;
+    for (value, backup) in [("first", &earlier), ("second", &later)] {
+        cluster.run(&format!("put parcel {value}")).succeeds();
+        cluster.run(&format!("backup {backup}")).succeeds();
+    }
+    recover(&cluster).await;
+    leave_behind(&cluster).await;
+    recover(&cluster).await;
+    cluster.run(&format!("restore {earlier} --merge --doubtful replace")).succeeds();
+    let listed = cluster.run(&format!("restore {later} --merge")).fails(1, "Of 1 key").stdout;
+    assert!(listed.contains(r#"cluster: "first"  backup: "second""#), "{listed}");
+}

@@ -281,10 +281,8 @@ impl AdminRequest {
             Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
         ) || matches!(
             self,
-            AdminRequest::Recover(RecoveryRequest::Live(
-                _,
-                GroupRequest::List(Listing::Extents(..) | Listing::ForMerge { .. })
-            )) | AdminRequest::AwaitQuorum(_)
+            AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+                | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }

@@ -55,8 +55,11 @@ pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
     let later = match (ours, theirs.record) {
         (Ours::Changed, _) => return Later::Ours,
         (_, None) if read_to == Revision::NONE => return Later::Ours,
-        _ if known_to >= resumed_at => return Later::Ours,
-        (Ours::Unexplained, _) => Later::InDoubt,
+        (Ours::Unexplained, _) => return Later::InDoubt,
+        // The backup has copied what a recovery or a merge stored, or else has a client's write that the cluster has lost since.
+        (_, Some(revision)) if revision >= resumed_at => {
+            return if revision.is_of_salvage() { Later::Ours } else { Later::InDoubt };
+        }
         // To add it destroys nothing, even if the backup is of another history.
         (Ours::Absent, Some(Revision::NONE)) if has_seen_all => Later::Theirs,
         (_, Some(Revision::NONE)) => Later::InDoubt,
@@ -77,7 +80,7 @@ pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
     let is_clients =
         theirs.record.is_some_and(|revision| !revision.is_of_salvage() && revision >= earlier_loss_below);
     match later {
-        Later::Ours if known_to < earlier_loss_below && earlier_loss_below <= newest => Later::InDoubt,
+        Later::Ours if known_to < earlier_loss_below => Later::InDoubt,
         Later::Theirs
             if newest != Revision::NONE
                 && (newest.next()..=known_to).contains(&earlier_loss_below)
@@ -197,8 +200,12 @@ mod tests {
     }
 
     #[test]
-    fn what_an_earlier_recovery_may_have_lost_is_in_doubt_and_a_backup_from_after_the_last_changes_nothing() {
+    fn what_an_earlier_or_a_later_loss_may_have_taken_is_in_doubt() {
         let cutoff = Cutoff { complete_to: Revision(60), newest: Revision(60) };
+        // A fork or a restore has raised the base past the counter of a survivor that took no write afterwards.
+        let idle = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision(80) };
+        let lost_first = Theirs { record: Some(Revision(30)), is_spared: false, complete_to: Revision(40) };
+        assert_eq!(judge(Ours::Absent, lost_first, &idle), Later::InDoubt);
         let rebuilt = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision(50) };
         let judge = |ours, record: Option<u64>, complete_to| {
             let theirs =
@@ -210,6 +217,8 @@ mod tests {
         assert_eq!(judge(Ours::Salvaged, Some(63), 70), Later::Theirs);
         assert_eq!(judge(Ours::Salvaged, Some(1024), 2000), Later::Ours);
         assert_eq!(judge(Ours::Salvaged, None, 2000), Later::Ours);
+        assert_eq!(judge(Ours::Unexplained, Some(1024), 2000), Later::InDoubt, "its leaf was given up");
+        assert_eq!(judge(Ours::Absent, Some(1025), 2000), Later::InDoubt, "no client has deleted it");
         assert_eq!(judge(Ours::Unexplained, Some(63), 70), Later::InDoubt);
     }
 }

@@ -31,21 +31,14 @@ fn manner(Args { at, share, merge, .. }: &Args) -> String {
     flags.into_iter().flatten().collect()
 }
 
-/// An earlier run of this command, or of another of its shares.
-pub struct EarlierRun {
-    pub point: SystemTime,
-    /// Whether it had the same keys. Before format 9, nothing but the records then says whether it has ended.
-    pub had_our_keys: bool,
-}
-
-/// Returns the cluster's last restore, if that was this command, and is not known to have ended for these keys.
+/// Returns the point of the cluster's last restore, if that was this command or another of its shares, and is not known to have ended for these keys.
 pub async fn unfinished(
     backup: &Backup,
     ours: &Fences,
     args: &Args,
     target: &Target,
     roster: &Roster,
-) -> Result<Option<EarlierRun>> {
+) -> Result<Option<SystemTime>> {
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let Trail { entries, effects, .. } = Trail::read(&target.fleet()?, machines, u32::MAX).await;
     let mut entries = [entries, effects].concat();
@@ -60,7 +53,7 @@ pub async fn unfinished(
         let Instant(point) = time.parse().ok()?;
         match newest_first.clone().find(|&(text, keys, _)| (text, keys) == (last, ours)) {
             Some((.., true)) => None,
-            begun => Some(EarlierRun { point, had_our_keys: begun.is_some() }),
+            _ => Some(point),
         }
     }))
 }

@@ -50,32 +50,27 @@ impl Replica {
     /// Returns a page of the keys, from `from` on, that its conditional writes would change. There is none while it waits for the disk.
     pub fn read_doubts(&mut self, from: &Key, env: &mut Env) -> Option<RecoveryReply> {
         self.apply_committed(env)?;
-        let (mut doubts, mut bytes, mut is_unread) = (Vec::new(), 0, false);
+        let (mut doubts, mut bytes) = (Vec::new(), 0);
         for (key, values) in self.core.conditional_writes().split_off(from) {
-            if bytes >= SOUND_PART_BYTES {
-                return (!is_unread).then_some(RecoveryReply::Doubts { doubts, next: Some(key) });
-            }
-            bytes += key.len() + values[0].as_ref().map_or(0, Bytes::len) + 16;
             let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
             let before = match self.core.state.nodes.fetch_key(&key, pages, cache).map(|(_, records)| records)
             {
-                Some(Ok(records)) => {
+                Some(Ok(records)) if bytes < SOUND_PART_BYTES => {
                     Some(records.get(&key).and_then(|it| it.value).map(Bytes::copy_from_slice))
                 }
-                Some(Err(unread)) => {
-                    is_unread |= !pages.is_unreadable(unread);
-                    None
-                }
+                Some(Err(unread)) if bytes < SOUND_PART_BYTES && pages.is_unreadable(unread) => None,
                 // Its leaf comes with a handoff among those entries.
-                None => None,
+                None if bytes < SOUND_PART_BYTES => None,
+                _ => return (bytes > 0).then_some(RecoveryReply::Doubts { doubts, next: Some(key) }),
             };
+            bytes += key.len() + 16;
             if let Some(written) = values.into_iter().find(|value| Some(value) != before.as_ref()) {
                 let before = before.flatten();
-                bytes += before.as_ref().map_or(0, Bytes::len);
+                bytes += written.iter().chain(&before).map(Bytes::len).sum::<usize>();
                 doubts.push(Doubt { key, written, before });
             }
         }
-        (!is_unread).then_some(RecoveryReply::Doubts { doubts, next: None })
+        Some(RecoveryReply::Doubts { doubts, next: None })
     }
 
     /// Applies the rest of the log, with or without its conditional writes. If it `saves`, the leaves that the other choice would have

@@ -24,7 +24,7 @@ pub enum Choice {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Action {
     Keep,
-    /// The backup is the later, and the key's group takes that from it.
+    /// The key's group takes the backup's state as part of the lost history.
     Mend,
     /// It gets the backup's state by an ordinary conditional write.
     Write,
@@ -144,12 +144,13 @@ impl Decider<'_> {
             }
             _ => {}
         }
-        let mut may_remove = false;
+        let (mut may_remove, mut is_of_lost_history) = (false, false);
         let later = match rebuilt.filter(|_| self.is_comparable) {
             Some(rebuilt) => {
                 let (record, complete_to) = (theirs.map(|it| it.revision), source.complete_to(key, rebuilt));
                 let is_spared = theirs.is_some() && source.spared.covers(Point::At(key));
                 may_remove = complete_to > rebuilt.cutoff.complete_to;
+                is_of_lost_history = record < Some(rebuilt.resumed_at);
                 match judge(state, Theirs { record, is_spared, complete_to }, rebuilt) {
                     Later::Theirs if theirs.is_none() && !source.view.lacks_only_deleted(key) => {
                         Later::InDoubt
@@ -164,7 +165,10 @@ impl Decider<'_> {
         match (later, self.word) {
             (Later::Theirs, _) => Action::Mend,
             (Later::InDoubt, None) => Action::List,
-            (Later::InDoubt, Some(Choice::Replace)) if theirs.is_some() || may_remove => Action::Write,
+            (Later::InDoubt, Some(Choice::Replace)) if theirs.is_some() || may_remove => {
+                // A later backup may still have a later write.
+                if is_of_lost_history { Action::Mend } else { Action::Write }
+            }
             _ => Action::Keep,
         }
     }

@@ -17,7 +17,7 @@ use rightlink_protocol::admin::merge::{Mending, MergePage};
 use rightlink_protocol::recovery::merge::cutoff_after;
 use rightlink_protocol::recovery::{GroupRequest, RecoveryReply};
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, High, Record, Records};
+use rightlink_tree::{Fences, High, Record, Records, Revision};
 use rightlink_wire::Fill;
 
 pub use self::decide::Choice;
@@ -182,13 +182,12 @@ impl<'a> Merge<'a> {
             changes.push(Record::new(step.key, step.theirs.map(|record| record.value)));
         }
         // A record that has the same value already counts too, or an earlier one of another backup could replace it.
-        let revisions =
-            batch.iter().filter(|step| step.action != Action::List).filter_map(|step| step.theirs);
-        let taken = revisions
-            .map(|record| record.revision)
-            .filter(|&it| it < was.resumed_at)
-            .max()
-            .unwrap_or_default();
+        let reach = |step: &Step| match (step.action, step.theirs?.revision) {
+            (Action::List, _) => None,
+            (Action::Mend, Revision::NONE) => Some(was.resumed_at),
+            (_, revision) => Some(revision).filter(|&revision| revision < was.resumed_at),
+        };
+        let taken = batch.iter().filter_map(reach).max().unwrap_or_default();
         let is_settled = !self.decider.undeletes && batch.iter().all(|step| step.action != Action::List);
         let cutoff = cutoff_after(&was, source.complete_to(&keys.low, &was), taken, is_settled);
         (cutoff != was.cutoff || !changes.is_empty()).then(|| Mending {
