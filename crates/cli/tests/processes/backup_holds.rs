@@ -180,6 +180,14 @@ async fn a_hold_that_stands_still_lapses_and_says_so() {
 }
 
 #[tokio::test]
+async fn with_no_time_for_holds_expiry_never_waits() {
+    let site = Site::corrected_after("--incremental");
+    site.cluster.run("set max-hold 0s").succeeds();
+    site.expire(SCAN).await;
+    assert!(site.assert_refused().await.contains("its hold has lapsed"));
+}
+
+#[tokio::test]
 async fn the_role_for_backups_holds_through_a_proxy_and_a_reader_is_warned() {
     let mut site = Site::new(Cluster::up(1, "--secure"));
     let dir = site.cluster.local.authority_dir();

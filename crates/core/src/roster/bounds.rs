@@ -21,6 +21,7 @@ impl Change {
             Change::Join(applicant) => applicant.validate(),
             Change::Set(Setting::RepairAfter(span)) => check_span("repair-after", *span),
             Change::Set(Setting::Retention(retention)) => retention.iter().try_for_each(check_retention),
+            Change::Set(Setting::MaxHold(Duration::ZERO)) => Ok(()),
             Change::Set(Setting::MaxHold(span)) => check_span("max-hold", *span),
             Change::Set(Setting::Release(name)) | Change::Hold(name, _) => holds::check_name(name),
             // These are checked against the roster that they find.
