@@ -16,7 +16,7 @@ from verdict import judge
 
 DEPOTS, RECORDS = 400, 400_000
 IN_2020 = 1_600_000_000_000_000
-WORKLOAD = ["bench", "--depots", DEPOTS, "--zipf", 0, "--timeout", "60s"]
+WORKLOAD = ["bench", "--beside-real-records", "--depots", DEPOTS, "--zipf", 0, "--timeout", "60s"]
 
 
 def segments(site):

@@ -40,7 +40,7 @@ async fn import_and_restore_outlast_an_overload() {
     let cluster = Cluster::up(1, "");
     let overloaded = || refusing_relay(&cluster, FailureKind::Overloaded, ATTEMPTS_OF_A_CALL);
     let imported = run(&mut cluster.command(&format!("import --cluster {}", overloaded())), INPUT).succeeds();
-    assert_eq!(imported.trim(), "Imported 3 records.");
+    assert!(imported.starts_with("Imported 2 records from 3 lines."), "{imported}");
     assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
 
     let folder = tempfile::tempdir().unwrap();

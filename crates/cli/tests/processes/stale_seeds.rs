@@ -1,7 +1,8 @@
 //! Commands that are given the address of a machine with a roster from before an upgrade.
 
 use rightlink_protocol::admin::AdminReply;
-use rightlink_protocol::codec;
+use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::{Format, Start, codec};
 use rightlink_wire::{Outcome, Response};
 
 use crate::late_writes::start_relay;
@@ -19,7 +20,10 @@ async fn a_stale_first_roster_keeps_no_restore_out_of_the_audit_trail() {
             if let Outcome::Admin(reply) = &mut response.outcome
                 && let Ok(AdminReply::Roster(mut roster)) = codec::decode(reply)
             {
-                (roster.edition, roster.ext) = Default::default();
+                let founder = Applicant { address: "m1".into(), zone: String::new(), start: Start(1) };
+                let old =
+                    Roster::found_in(Format::OLDEST_SERVED, roster.cluster, Settings::default(), &[founder]);
+                (roster.edition, roster.ext) = (0, old.ext);
                 *reply = codec::encode(&AdminReply::Roster(roster)).into();
             }
         };
