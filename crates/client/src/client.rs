@@ -419,6 +419,7 @@ impl Client {
             is_first_attempt: self.is_first_attempt,
             nonce: self.nonce,
             change,
+            earlier_gaps: Duration::ZERO,
         };
         let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;

@@ -34,9 +34,10 @@ STOPPABLE_SOURCE = """#include <fcntl.h>
 #include <unistd.h>
 static volatile long *lost;
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    if (!lost) lost = mmap(0, sizeof(long), PROT_READ, MAP_SHARED, open(LOST, O_RDONLY), 0);
+    if (!lost) lost = mmap(0, 2 * sizeof(long), PROT_READ, MAP_SHARED, open(LOST, O_RDONLY), 0);
     int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) time->tv_sec -= *lost;
+    if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) time->tv_sec -= lost[0];
+    if (clock == CLOCK_REALTIME) time->tv_sec += lost[1];
     return result;
 }"""
 
@@ -47,10 +48,15 @@ class Suspender:
     def __init__(self) -> None:
         folder = Path(tempfile.mkdtemp())
         self.lost = folder / "lost"
-        self.lost.write_bytes(struct.pack("l", 0))
+        self.lost.write_bytes(struct.pack("ll", 0, 0))
         command = ["cc", f'-DLOST="{self.lost}"', "-shared", "-fPIC", "-xc", "-", "-o", f"{folder}/clock.so"]
         subprocess.run(command, input=STOPPABLE_SOURCE, text=True, check=True)
         self.env = {"LD_PRELOAD": f"{folder}/clock.so"}
+
+    def set_date_forward(self, seconds: int) -> None:
+        """Has the processes' clocks differ as after a suspension, although no time has passed."""
+        with self.lost.open("r+b") as file:
+            file.write(struct.pack("ll", 0, seconds))
 
     @contextmanager
     def suspended(self, processes: Collection[subprocess.Popen[bytes]], seconds: int) -> Iterator[None]:
