@@ -4,7 +4,7 @@
 //! ends. So a file that nobody holds is a killed command's. The files are kept with this user's marks, which a reboot clears.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -71,7 +71,7 @@ pub fn wait_out(target: &Target) {
     let files = folder().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
     let notes =
         files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
-    let pending = Vec::from_iter(notes.filter_map(|path| Some((pending_until(&path)?, path))));
+    let pending = Vec::from_iter(notes.filter_map(|path| Some((pending_until(&File::open(&path).ok()?, &path)?, path))));
     if pending.is_empty() {
         return;
     }
@@ -90,11 +90,13 @@ pub fn wait_out(target: &Target) {
 }
 
 /// Returns the time in a killed command's note, if that lies ahead. A note whose time has passed is removed.
-fn pending_until(path: &Path) -> Option<Duration> {
-    let (file, mut millis) = (File::open(path).ok()?, [0; 8]);
+fn pending_until(file: &File, path: &Path) -> Option<Duration> {
+    let mut millis = [0; 8];
     // An empty file may be about to be locked.
     file.read_exact_at(&mut millis, 0).ok()?;
     file.try_lock_shared().ok()?;
+    // Its command may have removed it and ended since it was opened.
+    file.metadata().ok().filter(|about| about.nlink() > 0)?;
     file.read_exact_at(&mut millis, 0).ok()?;
     let until = Some(Duration::from_millis(u64::from_le_bytes(millis))).filter(|&until| until > uptime());
     if until.is_none() {
@@ -109,4 +111,15 @@ fn cluster_of(target: &Target) -> Option<ClusterId> {
         (target.binding().ok()?, target.addresses().ok()?, target.credentials().ok()?);
     _ = block_on(async { Ok(binding.identify(&addresses, target.timeout, tls.as_ref()).await?) });
     binding.cluster()
+}
+
+#[test]
+fn a_note_that_is_withdrawn_while_it_is_being_read_is_not_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("note");
+    fs::write(&path, u64::MAX.to_le_bytes()).unwrap();
+    let file = File::open(&path).unwrap();
+    assert!(pending_until(&file, &path).is_some());
+    fs::remove_file(&path).unwrap();
+    assert_eq!(pending_until(&file, &path), None);
 }
