@@ -58,7 +58,8 @@ fn merge(chain: &Chain, links: &[Link], crew: &Crew) -> Result<Link> {
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
     let causes = Causes { spared: range_set(spared.iter().flatten()).iter().collect(), ..Causes::default() };
     let reported = last.reported.clone().map(|reported| Reported { expired: Vec::new(), ..reported });
-    Ok(Link { parts, replaced: Vec::new(), causes, reported, ..last.clone() })
+    let revocations = chain.revocations_at(last.number);
+    Ok(Link { parts, replaced: Vec::new(), causes, reported, revocations, ..last.clone() })
 }
 
 /// Divides a part that has grown to twice the usual size into parts that cover the same keys.

@@ -31,15 +31,16 @@ impl Backup {
     /// Returns the names that were revoked at its latest point, if they are of an authority that `credentials` trusts.
     pub fn revoked_names(&self, credentials: &Credentials) -> BTreeSet<String> {
         let trusted = credentials.authority_digests();
-        let lists = self.0.iter().map(latest).filter(|list| !list.authorities.is_disjoint(&trusted));
-        lists.flat_map(|list| list.names).collect()
+        let lists = self.0.iter().map(|chain| chain.revocations_at(chain.last));
+        lists.filter(|list| !list.authorities.is_disjoint(&trusted)).flat_map(|list| list.names).collect()
     }
 }
 
-/// An earlier point can be restored although later links are lost, and an earlier release may have added the last.
-fn latest(chain: &Chain) -> Revocations {
-    let last = (chain.base.number..=chain.last).rev().find_map(|number| chain.link(number).ok());
-    last.map(|link| link.revocations)
-        .filter(|list| !list.authorities.is_empty())
-        .unwrap_or_else(|| chain.base.revocations.clone())
+impl Chain {
+    /// Returns the latest list up to the link with this number. An earlier point can be restored although later links are
+    /// lost, and those that an earlier release has added have no list.
+    pub(super) fn revocations_at(&self, number: u64) -> Revocations {
+        let links = (self.base.number..=number).rev().filter_map(|number| self.link(number).ok());
+        links.map(|link| link.revocations).find(|list| !list.authorities.is_empty()).unwrap_or_default()
+    }
 }
