@@ -50,7 +50,7 @@ Forgetting the router's samples also let a retry leave with no deadline at all, 
 ## Costs
 
 A machine reads three clocks twice in a turn and once more for each envelope. A client reads them once for each batch of responses, where it read one for each response. We did not measure either.
-An envelope grows by six to nine bytes if its sender or receiver has had a gap. A date that is set forward costs the writes under way at that machine one retry, and ends a client's calls early by as much.
+An envelope grows by six to nine bytes if its sender or receiver has had a gap. A date that is set forward costs the writes under way at that machine one retry, and ends a client's attempts early by as much. A write in doubt [still waits for its timeout](attacks-on-deadlines-and-revocations.md).
 
 ## What is left
 
