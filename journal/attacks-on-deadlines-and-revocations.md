@@ -28,6 +28,7 @@ Each of these ran once.
 | Dates set forward by 2 s and by an hour, and back, on three machines and a proxy, in format 10 and half upgraded | No put of the old Python client or of the commands failed |
 | Five reboots of one, two or all machines, 30 to 300 ms into `finalize` | Each cluster served without a `vouch`, and the same command finished |
 | Five machines of seven return from a power cut | Whole groups whose witnesses were away served after a minute |
+| A revoked admin at an image from before its revocation, alone and then beside one rebooted machine of three | Its `vouch` and its lookup were refused |
 | One machine of three is dead, and another reboots | It needs `vouch`, as with `49cb1986` |
 
-A rollback during a claim to an era, a revoked admin's `vouch`, a machine that is drained while cut off, the audit trail, the nonces and the witnesses' receipts were not staged. Nor was the lesser alert.
+A rollback during a claim to an era, a machine that is drained while cut off, the audit trail, the nonces and the witnesses' receipts were not staged. Nor was the lesser alert.
