@@ -71,7 +71,9 @@ pub fn wait_out(target: &Target) {
     let files = folder().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
     let notes =
         files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
-    let pending = Vec::from_iter(notes.filter_map(|path| Some((pending_until(&File::open(&path).ok()?, &path)?, path))));
+    let pending = Vec::from_iter(
+        notes.filter_map(|path| Some((pending_until(&File::open(&path).ok()?, &path)?, path))),
+    );
     if pending.is_empty() {
         return;
     }
