@@ -65,6 +65,7 @@ pub fn options(seeds: Vec<Address>, waivers: Waivers) -> Options {
         waivers,
         grace: GRACE,
         piece_bytes: Limits::default().piece_bytes,
+        began: crate::wall_clock::now(),
     }
 }
 

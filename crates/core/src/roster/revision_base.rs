@@ -5,7 +5,8 @@
 //! from there, so a recovery makes the ceiling the new base, and needs no time of day.
 //!
 //! A cluster that is founded, restored or forked knows no ceiling of the one before it. It takes the time of day, in nanoseconds, as
-//! its base. That rises faster than any ceiling, so it has passed them all.
+//! its base. That rises faster than any ceiling, so it has passed them all. So does a recovery that has lost the roster's group, and
+//! with it perhaps the base of a restore.
 
 use rightlink_tree::Revision;
 use rightlink_wire::Stamp;

@@ -34,6 +34,8 @@ pub struct Options {
     pub grace: Duration,
     /// Bounds the leaves that are adopted at once.
     pub piece_bytes: usize,
+    /// The time of day as it begins, on the operator's computer.
+    pub began: TimeOfDay,
 }
 
 /// What the operator attests or gives up. A run stops rather than assume any of it.

@@ -14,11 +14,12 @@ use super::{
     Failure, Fence, Fenced, GroupRequest, Options, Progress, RecoveryReply, RecoveryRequest, Waivers, doubts,
     plan,
 };
-use crate::Format;
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
 use crate::base::identity::history::Ending;
 use crate::base::planted::planted;
+use crate::roster::revision_base::revision_at;
 use crate::roster::{Finding, Loss, LossExt, Recovery, Roster, RunId, Stage, Survivors};
+use crate::{Format, TimeOfDay};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
 
@@ -45,11 +46,12 @@ pub struct Run {
     machines: Vec<Address>,
     waivers: Waivers,
     piece_bytes: usize,
+    began: TimeOfDay,
 }
 
 impl Run {
-    pub fn new(link: Link, view: View, Options { id, waivers, piece_bytes, .. }: Options) -> Run {
-        Run { id, machines: view.addresses(), link, view, waivers, piece_bytes }
+    pub fn new(link: Link, view: View, Options { id, waivers, piece_bytes, began, .. }: Options) -> Run {
+        Run { id, machines: view.addresses(), link, view, waivers, piece_bytes, began }
     }
 
     pub async fn carry_out(&self, plan: &Plan) -> Attempt<()> {
@@ -87,7 +89,17 @@ impl Run {
     async fn refound_roster(&self) -> Attempt<()> {
         let claim = self.view.roster.begin_era(self.id, &self.view.stale_claims)?;
         self.record(&claim).await?;
-        self.keep_everywhere(&claim.found_home(self.view.founder())).await
+        let mut founded = claim.found_home(self.view.founder());
+        // The old group may have raised the base to the time of day, for a restore of which no survivor has heard.
+        founded.raise_revision_base(revision_at(self.time_of_day()), self.revisions_so_far().now);
+        self.keep_everywhere(&founded).await
+    }
+
+    /// Returns a time that both the operator's clock and most machines' have passed. It waits for none of them.
+    fn time_of_day(&self) -> TimeOfDay {
+        let mut clocks = Vec::from_iter(self.view.answering.values().map(|status| status.time_of_day));
+        clocks.sort();
+        self.began.min(clocks[(clocks.len() - 1) / 2])
     }
 
     /// Has every machine that answers sync this roster, and waits until they are known to include a write quorum.

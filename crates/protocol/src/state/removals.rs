@@ -149,7 +149,7 @@ impl RemovalNotes {
     }
 
     /// Whether the group may have removed some of these keys by itself. A backup keeps those until a note names them.
-    fn has_lost(&self, keys: &Fences) -> bool {
+    pub fn has_lost(&self, keys: &Fences) -> bool {
         let causes = [Cause::Expiry, Cause::GiveUp].into_iter();
         causes
             .filter_map(|cause| self.by_cause.get(&cause))

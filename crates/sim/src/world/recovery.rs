@@ -167,6 +167,7 @@ impl World {
             },
             grace: self.setup.recovery_grace,
             piece_bytes: self.setup.limits.piece_bytes,
+            began: World::time_of_day(self.now),
         }
     }
 

@@ -91,6 +91,9 @@ impl Copier<'_> {
             if !self.cursor.knows_place(&keys) {
                 // They were down as the backup began. Its first increment would ask for changes that have long expired.
                 reading.after_deletes.push((keys, page.next_revision));
+            } else if self.cursor.epoch() != Some(page.epoch) {
+                // A recovery has come since. No merge may take what that has lost for deleted before the backup began.
+                reading.after_deletes.push((keys, page.next_revision));
             } else if let Some(revision) = last_delete.filter(|&revision| revision > Revision::NONE) {
                 reading.after_deletes.push((keys, revision.next()));
             }

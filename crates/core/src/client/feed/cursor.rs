@@ -190,7 +190,7 @@ impl Cursor {
         pieces.filter_map(|piece| piece.receipt).collect()
     }
 
-    pub(super) fn epoch(&self) -> Option<Epoch> {
+    pub fn epoch(&self) -> Option<Epoch> {
         self.epoch
     }
 

@@ -141,7 +141,8 @@ pub fn plan(
             continue;
         }
         if change.value.is_none() {
-            // A note for each key would displace those of clients' deletes, which later merges need.
+            // A note for each key would displace those of clients' deletes, which later merges need. But a backup drops all
+            // that a note covers, so none reaches over what has expired.
             let follows = |run: &mut Fences| {
                 let Some(low) = run.high.key().filter(|low| fences.contains(low)) else { return false };
                 let between = Fences::new(low, Some(change.key));
@@ -149,6 +150,7 @@ pub fn plan(
                     || (records.within(&between).len() == 0
                         && changes.within(&between).len() == 0
                         && !is_pending(&between)
+                        && !ledger.ext.removals.has_lost(&between)
                         && !is_removed(&between, mending.was.resumed_at))
             };
             let low = emptied.pop_if(follows).map_or(key.low, |run| run.low);
