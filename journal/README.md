@@ -61,6 +61,7 @@ that the work began from.
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [merges](merges.md) | Merging after a recovery by revisions and cutoffs, and leaving doubts to the operator |
+| [merges-beside-other-features](merges-beside-other-features.md) | What an independent test of merges, holds and revisions broke, and what held |
 | [fork](fork.md) | Why a recovery needs a quorum, and how fewer survivors make a new cluster |
 | [reading-of-identity](reading-of-identity.md) | What an independent reading of quorums, forks, receipts and the upgrade found, and what it could not break |
 | [reading-of-shards](reading-of-shards.md) | What a reading of shards, layouts, quiescence and the audit trail suspects, and what held |

@@ -39,7 +39,7 @@ All of the above had one cause: leaders logged the time of day before writes, so
 | What rises | By how much a second | Who leaps to it |
 |---|---|---|
 | A counter | One for each write | |
-| The ceiling, from the base | 250 million, by the cluster's clock | A recovery, which reads no wall clock and waits for none |
+| The ceiling, from the base | 250 million, by the cluster's clock | A recovery, which waits for no wall clock. It [reads one](merges-beside-other-features.md) only if the roster was lost |
 | The time of day | A billion | `init`, `upgrade finalize`, `restore` and `fork` |
 
 `init` takes the earliest of the founders' clocks and its own, since a low base harms nobody. A restore and a fork must be neither early nor late, so they still wait until the clocks agree.

@@ -3,13 +3,19 @@
 - `restore`: the survivor has also missed a restore, which took the revisions to the time of day (bug 456).
 - `resumed`: another backup began before the loss, was finished after the recovery, and is merged too.
 - `expired`: the merge deletes a key on each side of expired scans, which a newer backup must keep.
+- `plain` and `undelete`: the recovery leaves the cluster empty, and an earlier backup is restored first, in that manner.
+- `fork`: the cluster is forked between the recovery and the merge.
 
-With `control`, the restore is left out, the other backup is not interrupted, or only one key is deleted.
+With `control`, the restore is left out, the other backup is not interrupted, only one key is deleted, the earlier backup is merged, or
+there is no fork.
 """
 
 # passes: restore
 # passes: resumed
 # passes: expired
+# passes: plain
+# passes: undelete
+# passes: fork
 
 import json
 import os
@@ -114,7 +120,41 @@ def expired_scans(site, backup, other):
     judge(kept != 10, f"the newer backup has {kept} of the 10 expired scans")
 
 
+def earlier_backup_first(site, backup, other):
+    leave_behind(site)
+    for words in "put kept first", "put deleted v", f"backup {other}", "put kept second", "delete deleted", f"backup {backup}":
+        insist(site, *words.split())
+    recover(site)
+    flags = ["--merge"] if CONTROL else ["--merge", "--undelete"] if "undelete" in sys.argv else []
+    insist(site, "restore", other, *flags)
+    show(site.cli("restore", backup, "--merge"))
+    records = insist(site, "scan").split()
+    judge(records != ["kept", "second"], f"the cluster has {records}")
+
+
+def forked(site, backup, _):
+    leave_behind(site)
+    site.fill(100)
+    insist(site, "backup", backup)
+    recover(site)
+    if not CONTROL:
+        cluster = site.status()["cluster"]
+        site.stop(0, 1, 2)
+        site.start(2, flags=("--leave-cluster", cluster))
+        insist(site, "fork", site.address(2), "--cluster-id", cluster, "--yes")
+    insist(site, "restore", backup, "--merge", "--doubtful", "replace")
+    count = site.count()
+    judge(count != 100, f"{count} of 100 records are there")
+
+
 with Site() as site:
     site.found(3)
-    cases = {"restore": missed_restore, "resumed": resumed_backup, "expired": expired_scans}
+    cases = {
+        "restore": missed_restore,
+        "resumed": resumed_backup,
+        "expired": expired_scans,
+        "plain": earlier_backup_first,
+        "undelete": earlier_backup_first,
+        "fork": forked,
+    }
     next(case for name, case in cases.items() if name in sys.argv)(site, f"{site.dir}/backup", f"{site.dir}/other")

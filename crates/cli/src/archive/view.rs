@@ -313,6 +313,12 @@ impl View {
         cursor.iter().flat_map(Cursor::receipts).next().is_some() && !claim.exceptions.has_given_up
     }
 
+    /// Whether a key that it lacks may have been deleted at any revision. That is so where a machine's remains had writes that were
+    /// not known to be committed.
+    pub fn may_have_deleted(&self, key: &[u8]) -> bool {
+        self.stack_at(key).cursor.as_ref().is_some_and(|cursor| cursor.least_unseen(key) == Revision::NONE)
+    }
+
     /// Whether a write of this key may have expired before the backup read it.
     pub fn may_lack(&self, key: &[u8]) -> bool {
         TimeOfDay::of_key(key)

@@ -137,15 +137,14 @@ impl Decider<'_> {
         if ours == theirs.map(|record| record.value) {
             return Action::Keep;
         }
-        match (ours, theirs) {
-            (None, _) if self.undeletes => return Action::Write,
-            (_, None) if self.undeletes || !self.is_comparable || source.view.may_lack(key) => {
-                return Action::Keep;
-            }
-            _ => {}
+        if theirs.is_none() && (self.undeletes || !self.is_comparable || source.view.may_lack(key)) {
+            return Action::Keep;
         }
         let (mut may_remove, mut is_of_lost_history) = (false, false);
         let later = match rebuilt.filter(|_| self.is_comparable) {
+            _ if theirs.is_none() && state != Ours::Changed && source.view.may_have_deleted(key) => {
+                Later::InDoubt
+            }
             Some(rebuilt) => {
                 let (record, complete_to) = (theirs.map(|it| it.revision), source.complete_to(key, rebuilt));
                 let is_spared = theirs.is_some() && source.spared.covers(Point::At(key));
@@ -164,6 +163,7 @@ impl Decider<'_> {
         };
         match (later, self.word) {
             (Later::Theirs, _) => Action::Mend,
+            _ if ours.is_none() && self.undeletes => Action::Write,
             (Later::InDoubt, None) => Action::List,
             (Later::InDoubt, Some(Choice::Replace)) if theirs.is_some() || may_remove => {
                 // A later backup may still have a later write.

@@ -54,8 +54,8 @@ impl<'a> Merge<'a> {
         let archive = place.inner(&format!("replaced-{:016x}", rand::random::<u64>()));
         let decider = Decider {
             is_comparable: plan.is_comparable,
-            word: args.doubtful,
-            undeletes: args.undelete,
+            word: if args.merge { args.doubtful } else { Some(Choice::Keep) },
+            undeletes: args.undelete || !args.merge,
             retention: roster.settings.retention.as_ref(),
         };
         Merge { restore, plan, decider, archive, origin }

@@ -27,11 +27,19 @@ pub struct Plan {
 
 impl Plan {
     /// The roster lists the ranges of only the last few recoveries, so the groups are asked too.
+    ///
+    /// A restore that is no merge has a plan only if revisions can be compared. Its records would otherwise count as clients' writes,
+    /// and hide those of a later backup.
     pub fn make(
         Restore { keys, parts, crew, .. }: &Restore,
         origin: Origin,
         roster: &Roster,
+        is_merge: bool,
     ) -> Result<Plan> {
+        let is_comparable = [Some(roster.cluster), roster.forked_from()].contains(&Some(origin.cluster));
+        if !is_merge && !is_comparable {
+            return Ok(Plan::default());
+        }
         let listed = roster.ranges_at_risk().iter().chain(roster.recovery().map(|open| &open.at_risk));
         let mut at_risk = range_set(listed.flat_map(|ranges| &ranges.list));
         let survey = async |client: &Client, keys: &Fences| rebuilt_among(keys, client, crew).await;
@@ -39,6 +47,9 @@ impl Plan {
             true => crew.work(std::slice::from_ref(keys), survey)?.remove(0),
             false => None,
         };
+        if !is_merge && rebuilt.is_none() {
+            return Ok(Plan::default());
+        }
         rebuilt.iter().flatten().for_each(|range| at_risk.insert(range));
         let within = |part: &Fences| {
             Vec::from_iter(at_risk.overlapping(part).filter_map(|range| range.intersect(part)))
@@ -47,7 +58,7 @@ impl Plan {
             pieces: parts.iter().flat_map(|part| within(&part.fences)).collect(),
             at_risk,
             asks_groups: rebuilt.is_some(),
-            is_comparable: [Some(roster.cluster), roster.forked_from()].contains(&Some(origin.cluster)),
+            is_comparable,
         })
     }
 }
@@ -60,8 +71,8 @@ async fn rebuilt_among(keys: &Fences, client: &Client, crew: &Crew<'_>) -> Resul
             Ok((page, _)) => page,
             Err(Error::Invalid { .. } | Error::Refused { kind: Some(FailureKind::Denied), .. }) => {
                 note(
-                    "Warning: only an admin who reaches the machines directly can compare revisions. So every difference in a range \
-                     that a recovery put at risk is in doubt.",
+                    "Warning: only an admin who reaches the machines directly can compare revisions. So a merge has every difference \
+                     in doubt in a range that a recovery put at risk.",
                 );
                 return Ok(None);
             }
