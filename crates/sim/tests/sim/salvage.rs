@@ -47,7 +47,14 @@ impl Command {
     ) -> Command {
         let seeds = through.iter().map(|machine| world.roster().machines[machine].address.clone()).collect();
         let id = RunId(world.now().as_micros());
-        let options = Options { id, seeds, waivers, grace, piece_bytes: Limits::default().piece_bytes };
+        let options = Options {
+            id,
+            seeds,
+            waivers,
+            grace,
+            piece_bytes: Limits::default().piece_bytes,
+            began: World::time_of_day(world.now()),
+        };
         let procedure = Procedure::accept_loss(groups, options);
         Command { procedure, hidden: Vec::new(), told: Vec::new() }
     }
