@@ -90,6 +90,7 @@ that the work began from.
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
 | [late-commands](late-commands.md) | Deadlines on the cluster's clock and tickets, so that no command takes effect after a later one |
 | [deadlines-of-any-machine](deadlines-of-any-machine.md) | A run names its machine, which is asked for the time, and a suspension voids the runs before it |
+| [attacks-on-deadlines-and-revocations](attacks-on-deadlines-and-revocations.md) | Three faults that a tester found in deadlines and revocations, and what held |
 | [expired-puts](expired-puts.md) | Refusing a put that retention would remove at once |
 | [audit-trail](audit-trail.md) | A record of who did what, which every machine keeps and which needs no group |
 | [right-to-erase](right-to-erase.md) | Range deletes as a right that the caller and its proxy must both have |
