@@ -1,11 +1,14 @@
 """A recovery from a lost majority outdates every stamp, and callers that hold one must go on writing."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Cluster
+from cluster import PATIENCE_S, Cluster, until
 from grpc import StatusCode
 from plain import failure, plain, refused_as
+from wiretap import Fate, Wiretap, value_of
 
+from rightlink import Client
 from rightlink import store_pb2 as pb
 
 # A client makes sure that a machine is there before it sends a write, if that has said nothing for this long.
@@ -35,6 +38,21 @@ def test_callers_with_a_stamp_from_before_a_recovery_go_on_writing(cluster: Clus
     # A write that was made before the recovery is not made again.
     assert failure(lambda: caller.call("Put", key=b"plain", value=b"first", id=applied)) == (StatusCode.ABORTED, refused_as("ID_TOO_OLD"))
     assert caller.call("Get", key=b"plain").value == b"second"
+
+
+def test_writes_that_were_refused_since_before_a_recovery_are_sent_anew(cluster: Cluster) -> None:
+    tap, values = Wiretap(cluster.proxy), [b"single", b"many", b"more"]
+    tap.fate_of = lambda _: Fate.REFUSE
+    with Client(tap.address, timeout=3 * PATIENCE_S) as client, ThreadPoolExecutor() as threads:
+        single = threads.submit(client.put, values[0], values[0])
+        many = threads.submit(client.put_many, {each: each for each in values[1:]})
+        until("each has its stamp", lambda: set(map(value_of, tap.writes)) == set(values))
+        cluster.lose_two_disks_and_recover()
+        tap.fate_of = lambda _: Fate.PASS
+        assert single.exception() is many.exception() is None
+        assert client.get_many(values) == values
+    for value in values:
+        assert len({write.write_id.stamp for write in tap.writes if value_of(write) == value}) > 1
 
 
 def test_the_first_put_of_a_client_whose_machine_died_while_it_was_idle_is_not_left_in_doubt(cluster: Cluster) -> None:

@@ -28,7 +28,7 @@ from typing import Any
 
 from partitions import OPERATOR, Site
 from rawclient import BIN
-from rightlink import AsyncClient, Client, Key, Refused, Selection
+from rightlink import AsyncClient, Client, Key, OutcomeUnknown, Refused, Selection
 from verdict import judge
 
 FAULT = sys.argv[1]
@@ -113,6 +113,14 @@ def by_python(call: Callable[[Any], bool], client: Any) -> str:
         return "refused"
 
 
+def by_python_or_unknown(call: Callable[[Any], bool], client: Any) -> str:
+    """Counts an unknown outcome as a refusal, so that the write need only end in time, and not as done."""
+    try:
+        return by_python(call, client)
+    except OutcomeUnknown:
+        return "refused"
+
+
 def by_command(words: str, expected: str, asked: list[int]) -> str:
     done = site.cli(*words.replace("DIR", site.dir).split(), f"--timeout={int(TIMEOUT * 1000)}ms", at=asked)
     if done.returncode == REFUSED:
@@ -149,10 +157,12 @@ with Site() as site:
     jobs = {}
     for (name, call), kind in itertools.product(CALLS.items(), [Client, OnLoop]):
         client = kind(site.addresses(PROXIES if "proxy" in FAULT else asked[:1]), timeout=TIMEOUT)
-        # Any answer brings a stamp. With that, a write would be passed on to a machine that has just frozen, and be unknown.
-        if not (FAULT == "frozen-behind-a-proxy" and name.startswith(("put", "delete"))):
-            site.until(lambda client=client: by_python(CALLS["get"], client) == "right", "a client was not served at first")
-        jobs[f"{name} by {kind.__name__}"] = (by_python, call, client)
+        site.until(lambda client=client: by_python(CALLS["get"], client) == "right", "a client was not served at first")
+        # Any answer brings a stamp. With that, a write is passed on to a machine that has just frozen, and may end as unknown.
+        is_passed_on = FAULT == "frozen-behind-a-proxy" and name.startswith(("put", "delete"))
+        jobs[f"{name} by {kind.__name__}"] = (by_python_or_unknown if is_passed_on else by_python, call, client)
+        if is_passed_on:
+            jobs[f"{name} by a new {kind.__name__}"] = (by_python, call, kind(site.addresses(PROXIES), timeout=TIMEOUT))
     if "proxy" in FAULT:
         start_proxy(PROXIES[1])
     for words, expected in COMMANDS.items():

@@ -1,7 +1,7 @@
 """A conditional put is confirmed, and is on the disk of the one machine that survives. The recovery must keep it, if need be
 on the operator's word, and must not serve the earlier value before that.
 
-In the control the put has no condition.
+In the control the put has no condition, and must need no word.
 """
 
 # passes
@@ -36,6 +36,8 @@ with Site() as site:
 
     def recovered():
         if (command := site.advice()) and "In doubt" in site.cli(*command).stdout and not site.cli("get", KEY).stdout:
+            if "control" in sys.argv:
+                judge(True, "the recovery asked about a put that has no condition")
             site.cli(*command, "--doubtful", "keep")
         return site.cli("get", KEY).stdout.strip()
 

@@ -3,7 +3,7 @@
 import glob, random, re, signal
 from time import sleep
 
-from rig import sh
+from rig import Rig, sh
 from .recovery import rows_of
 from .steps import OPERATOR, accept_loss, advice, as_operator, edge, fork, jolt, join, story
 
@@ -14,6 +14,17 @@ def acknowledged_keys(r):
     """The keys that have an acknowledged put, and that nobody tried to delete."""
     puts = [line.split() for name in ["claims", *r.records] for line in open(name) if line.startswith("put/")]
     return {p[5] for p in puts if p[3] == "ok"} - {p[5] for p in puts if p[6] == "-"}
+
+
+def outdated_keys(r: Rig, rows: dict[str, str]) -> set[str]:
+    """The acknowledged keys that lack a row, or whose row was put before an acknowledged put began."""
+    last_began, last_ended = dict[str, float](), dict[tuple[str, str], float]()
+    for line in (line for name in ["claims", *r.records] for line in open(name) if line.startswith("put/")):
+        _, began, ended, outcome, _, key, value, *_ = line.split()
+        last_ended[key, value] = max(last_ended.get((key, value), 0), float(ended if outcome == "ok" else "inf"))
+        if outcome == "ok":
+            last_began[key] = max(last_began.get(key, 0), float(began))
+    return {key for key in acknowledged_keys(r) if last_ended.get((key, rows.get(key, "")), 0) < last_began[key]}
 
 
 def loss_command(r):
@@ -31,8 +42,12 @@ def bring_back_remains(r, may_be_none=False):
     r.expect("D89", not lacking or "All is well" not in said, "all is not well while a machine has writes that the cluster lacks")
     for n, (address, groups) in enumerate(set(re.findall(r"rightlink remains (\S+) --groups ([\d,]+)", said))):
         r.expect("B18", r.run("remains", address, "--groups", groups, "--save", f"remains{n}").returncode == 0, "`remains --save` succeeds")
-    for backup in glob.glob("remains*/*"):
-        merged = r.run("restore", backup, "--merge", "--partial")
+    merges = {backup: r.run("restore", backup, "--merge", "--partial") for backup in glob.glob("remains*/*")}
+    listed = sum(merged.stdout.count("In doubt") for merged in merges.values())
+    outdated = outdated_keys(r, dict(rows_of(r, "merged.rows")))
+    r.expect("D69", len(outdated) <= listed, "merges leave no key outdated that they do not list", (len(outdated), listed, sorted(outdated)[:2]))
+    r.notes.append(f"the merges left {len(outdated):,} keys outdated, and listed {listed:,}")
+    for backup, merged in merges.items():
         r.expect("D69", merged.returncode == int("In doubt" in merged.stdout), "a merge exits with 1 just if it lists keys", merged.stderr)
         if merged.returncode:
             merged = r.run("restore", backup, "--merge", "--partial", "--doubtful=replace")

@@ -252,6 +252,25 @@ async fn a_backup_keeps_what_expired_before_and_after_finalize_and_then_obeys_de
 }
 
 #[tokio::test]
+async fn before_finalize_a_point_does_not_claim_the_writes_of_scans_that_may_have_expired() {
+    let (cluster, target) = (Cluster::of_release(release::FORMAT_9), Cluster::up(1, ""));
+    cluster.run("set retention off").succeeds();
+    cluster.run("delete --from 0 --yes").succeeds();
+    let (old, client) = (scans_aged(2, 5), cluster.client().await);
+    let (saved, path) = (records_of(&[&old]), format!("{}/backup", target.dir().display()));
+    put_all(&client, &saved).await;
+    cluster.run(&format!("backup {path} --incremental")).succeeds();
+    let site = Site { cluster, saved, target, path };
+    client.put(old[0].clone(), "corrected").await.unwrap();
+    site.expire_all_but(0).await;
+    for said in [site.assert_saved().await, rightlink(&format!("backup {} --verify", site.path)).succeeds()] {
+        let (_, horizon) = said.split_once("The exception is scans dated before ").expect(&said);
+        let age = humantime::parse_rfc3339(&horizon[..20]).unwrap().elapsed().unwrap();
+        assert!((299..310).contains(&(age.as_secs() / 60)), "{said}");
+    }
+}
+
+#[tokio::test]
 async fn a_point_does_not_claim_the_scans_that_had_expired_before_its_full_copy() {
     let mut site = Site::new(records_of(&[&scans_aged(2, 5)])).await;
     site.expire_all_but(0).await;

@@ -79,9 +79,13 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
 fn merge_taking_doubts(cluster: &Cluster, saved: &std::path::Path) -> String {
     let merge = |backup: std::io::Result<fs::DirEntry>| {
         let words = format!("restore {} --merge --partial", backup.unwrap().path().display());
-        let listed = cluster.run(&words).stdout;
+        let merge = cluster.run(&words);
+        if !merge.stdout.contains("In doubt") {
+            return merge.succeeds();
+        }
+        assert_eq!(merge.code, Some(1), "{merge:?}");
         cluster.run(&format!("{words} --doubtful replace")).succeeds();
-        listed
+        merge.stdout
     };
     fs::read_dir(saved).unwrap().map(merge).collect()
 }

@@ -310,6 +310,21 @@ fn in_format_9_a_dead_elector_holds_up_no_drain_and_status_says_that_it_holds_up
 }
 
 #[test]
+fn a_dead_elector_holds_up_neither_a_drain_nor_a_revocation() -> Result {
+    let (mut world, pair, dead) = cluster(3)?;
+    kill(&mut world, &dead)?;
+    for _ in 0..3 {
+        world.inject(Fault::Join)?;
+        world.run_for(2 * SECOND)?;
+    }
+    world.tell(pair[0], &AdminRequest::Set(Setting::RepairAfter(SECOND)));
+    world.tell(pair[0], &AdminRequest::Drain(pair[1]));
+    world.run_for(30 * SECOND)?;
+    assert!(world.roster().has_removed_machine(pair[1]) && world.revoke("first", pair[0])?);
+    Ok(())
+}
+
+#[test]
 fn one_machine_that_has_kept_running_is_no_proof() -> Result {
     let (mut world, pair, others) = cluster(9)?;
     kill(&mut world, &[&pair[..], &others[..6]].concat())?;

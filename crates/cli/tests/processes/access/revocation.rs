@@ -310,6 +310,9 @@ async fn a_revoked_machine_is_cut_off_and_replaced_under_load() {
     // The machine itself may hear of that just before its peers hang up. If it does not, the command names it.
     let ran = cluster.run("cert revoke node-3 --timeout 4s");
     assert!(ran.stderr.contains("`node-3` is revoked"), "{}", ran.stderr);
+    if ran.code != Some(0) {
+        ran.fails(4, &format!("it may still be admitted by {}.", cluster.local.address(3)));
+    }
     until("its peers refuse it", || log_of(&cluster, 3).contains("`node-3` (machine) is revoked")).await;
     let (address, others) = (cluster.local.address(3), cluster.local.address(0));
     eventually("no group counts on it", async || {

@@ -203,6 +203,7 @@ fn a_write_that_is_retried_across_the_change_of_format_is_applied_once() {
         trio.run_ms(5);
     }
     let leader = restart_all(&mut trio);
+    assert_eq!(trio.call(leader, with_id(id(100), Write::Reserve { key: key(0) })), Outcome::Kept);
     for number in 1..60 {
         for via in [Via::DIRECT, depots_proxy()] {
             assert_eq!(trio.call_via(via, leader, write(number, "first")), Outcome::Written);

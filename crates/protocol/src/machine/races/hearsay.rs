@@ -94,6 +94,26 @@ fn a_write_that_a_stolen_proxy_has_foreseen_but_for_its_nonce_and_undone_is_not_
     }
 }
 
+/// Format 9 keeps no nonce, so only this mark tells such a write from a retry.
+#[test]
+fn a_first_attempt_that_a_stolen_proxy_has_foreseen_and_undone_is_not_confirmed() {
+    for format in [Format::V9, Format::NEWEST] {
+        let mut trio = Trio::in_format(format, Settings::default());
+        for (number, to) in (1..).zip(trio.roles()) {
+            let stolen = send_with(&mut trio, Nonce::default(), through("stolen"), number, put("a"));
+            assert_eq!(stolen, Outcome::Written);
+            send(&mut trio, through("stolen"), 100 + number, Write::Delete { key: key("a") });
+            let id = Some(WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 });
+            let victim = Caller { is_first_attempt: true, ..Caller::default() };
+            let outcome = trio.call_for(victim, to, Op::Write { id, write: put("a") });
+            assert!(
+                matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Forgotten),
+                "{outcome:?} at {to} in format {format}"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_failed_condition_that_leaves_an_honest_proxy_gets_its_first_answer_although_it_now_holds() {
     let mut trio = Trio::new();

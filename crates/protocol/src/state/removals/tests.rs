@@ -87,6 +87,23 @@ fn every_delete_of_a_key_that_has_expired_is_listed_or_said_to_be_forgotten() {
 }
 
 #[test]
+fn a_flood_among_the_live_keys_of_any_number_of_depots_displaces_no_range_delete_of_expired_ones() {
+    for (depots, is_in_format_10) in [1, 2, 3, 50, 5_000].into_iter().flat_map(|n| [(n, false), (n, true)]) {
+        let mut notes = expired_until(50);
+        notes.ext.keeps_account = is_in_format_10;
+        (3..23).for_each(|n| notes.note(Cause::RangeDelete, &range(7, DATE + n, 1), Revision(n)));
+        for n in 100..10_000 {
+            notes.note(Cause::RangeDelete, &range(8 + n as u32 % depots, DATE + n, 1_000), Revision(n));
+        }
+        let expired = Retention::with_older(&range(7, DATE + 50, 1));
+        assert_eq!(notes.within(Cause::RangeDelete, &expired).count(), 20, "{depots} depots");
+        // Format 10 also notes, for each depot, where it has dropped some.
+        let most = if is_in_format_10 && depots == 5_000 { 10 << 20 } else { 5 << 20 };
+        assert!(crate::codec::encoded_len(&notes) < most, "{depots} depots");
+    }
+}
+
+#[test]
 fn keys_that_arrive_are_not_charged_with_what_their_new_home_has_forgotten_around_them() {
     let (giver, mut receiver) = (expired_until(0), expired_until(0));
     receiver.note(Cause::Forgotten, &Fences::all(), Revision(900));
