@@ -1062,3 +1062,43 @@ This covers every changed test and promise after `e590a055`, and a few earlier c
 | The seed's roster of the next era | It is as strict. `a_machine_that_is_alone_asks_its_seeds_and_stands_aside_if_they_know_better` still has a seed's roster of the same era |
 | The channels' options in the cases of 430 and 559 | They are those of the released client, which the cases stand for. A program with its own stubs is promised protection only if it gives a `deadline` |
 | The cases of 430 and 535, the Python tests and `doubt.rs`, from `ce2608af` to `e590a055` | They only gained tests. What had been expected to fail must now pass |
+
+## From `49cb1986` to format 10
+
+Somebody who wrote none of them read every test, script and judge that was changed or deleted since that release.
+
+### Weaker, and made strict again
+
+| What was lost | What checks it now |
+|---|---|
+| Only the Python package had called `Changes`, `Count`, `Export` and `Where` over gRPC for their answers, or sent checksums. It no longer speaks gRPC | `test_grpc_reads.py`, with their cursors and receipts |
+| `small_zones.rs` dropped its check that no machine passes its limit on leaves, after that failed | **The system fails it.** It is bug 572 |
+| Nothing showed that a group heeds `is_first_attempt`, the only guard of format 9 against a foreseen write | `races/hearsay.rs`, at each machine and in both formats |
+| Two scripts of laggards in format 8, whose rules format 9 still has | The same, in format 9 |
+| The case of bug 458, and the check of `Reserve` across an upgrade | Both are back, with `49cb1986` as the old release |
+| That a point does not claim a corrected scan which expired unread. It still cannot before `upgrade finalize` | The same test, in format 9 |
+| That a dead elector holds up no drain was left only in format 9 | A twin in format 10 |
+| The audit no longer foretold a merge's exit code, and took `--doubtful replace` for whatever was listed | Before that word, each acknowledged key has its last value or was listed. That failed for one key in `remains-of-a-running-majority`, and is not demanded there: both of its puts came while members ran on after a false word (bug 17). The old merge would have exited with 1 for such a key |
+| The merges of remains ignored their first exit code, and the revocation of a machine accepted any | They demand 1 just if keys are listed, and 0, or 4 naming only that machine |
+| The control of bug 452 would have given the operator's word for a plain put | It fails if that is asked for |
+| In `371 frozen-behind-a-proxy`, no Python client that had been served wrote any more | Such writes must end in time, as refused or unknown. A new client's must be refused |
+| Python's tests of a recovery no longer pinned the old stamp | A relay refuses writes from before the recovery until after it, and sees their stamps change |
+| The two tests of rationed notes | A flood among other depots' live keys displaces no delete of an expired scan. Its bound of 5 MiB failed in format 10, and is 10 there, since unlisted ranges have a room of their own |
+
+### Changed on purpose
+
+The changelog states each: exit code 4 of `cert revoke`, in the tests and in `short-revocations`; the refusal of a smaller role, in `renewal.rs`; a bare majority that accepts a loss, or needs `vouch` after a reboot, in the scripts, the seeds' operator and `rule9-reboots-need-no-operator`;
+keys in doubt; deadlines over gRPC; keys that are text, in the model of `counts.rs`; the planner's seats for a lone machine; a resumed backup, in `delete_what_was_copied`.
+Two costs are not there. A flood of deletes of expired scans in one depot now displaces another depot's notes, which ends a backup in format 10, and before that is silent. And a Python write behind a proxy whose machines have just frozen is unknown, where it was refused.
+
+### As strict
+
+- The simulator's operator helps with a stash only where the roster has widened a range, and only if `status` asks. The mirror is stricter, since no page excuses every key any more.
+- `hear_of_removal_from_a_seed` repeats only a step of its setup. The two tests that put off the recount need damage or an estimate to stay unfound.
+- Bugs 63, 105, 507 and 508 each have a test of the refusal or the bound. `parcels-in-motion` checks more lookups than it did. The burst in `callers` meets both queues.
+- After a thief, Python's first write may be unknown, but must be stored if it is confirmed. Receipts of many groups are the Rust router's, which the scripts run against real machines.
+- The tests of admissions, of the backup's observer and of old images went with code that only formats 7 and 8 ran. So did that of entries which `ddb46317` left as records, which `status` of `49cb1986` names during the first upgrade.
+- The restore that `backup.rs` kills has a timeout of 10 s, since the next one now waits that out. With its former 60 s the test passes too, in 66 s.
+- `./test --all` runs every stage that CI ran, but for the two older releases. The packages now need a full clone.
+
+We also ran 62 tests of the Python package of `49cb1986` against the new program, once. 56 passed. The others expect no trailer `rightlink-reason`, the words `30days`, or a put without a deadline.

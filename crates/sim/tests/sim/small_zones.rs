@@ -13,9 +13,10 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Fills seven machines in zones of 2, 2, 2 and 1, and kills a zone of two. Returns how many groups are
 /// then in fewer than three zones, once the planner has come to rest, and the most memory that a machine
 /// then needs for its leaves.
-fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
+fn lose_a_zone(seed: u64, limits: Limits) -> Result<(usize, u64), Violation> {
     let settings = Settings { leaf_records: 2, repair_after: SECOND, ..Settings::default() };
-    let setup = Setup { machines: 7, zones: 4, settings, limits, cache_bytes: 4000, ..Setup::default() };
+    let setup =
+        Setup { seed, machines: 7, zones: 4, settings, limits, cache_bytes: 4000, ..Setup::default() };
     let mut world = World::new(setup);
     world.await_groups()?;
     let client = world.add_client(ClientKind::Smart(world.machines()));
@@ -47,7 +48,7 @@ fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
 /// Bug 70.
 #[test]
 fn no_zone_holds_a_majority_although_the_smallest_has_one_machine() -> Result<(), Violation> {
-    assert_eq!(lose_a_zone(Limits::default())?.0, 0);
+    assert_eq!(lose_a_zone(0, Limits::default())?.0, 0);
     Ok(())
 }
 
@@ -55,10 +56,23 @@ fn no_zone_holds_a_majority_although_the_smallest_has_one_machine() -> Result<()
 #[test]
 fn groups_are_repaired_and_come_to_rest_although_the_smallest_zone_is_short_of_memory()
 -> Result<(), Violation> {
-    let (_, everything) = lose_a_zone(Limits::default())?;
+    let (_, everything) = lose_a_zone(0, Limits::default())?;
     let metadata_bytes = everything - everything / 16;
     let (doubled_up, _) =
-        lose_a_zone(Limits { metadata_bytes: metadata_bytes as usize, ..Limits::default() })?;
+        lose_a_zone(0, Limits { metadata_bytes: metadata_bytes as usize, ..Limits::default() })?;
     assert!(doubled_up > 0, "the machine was given every group");
     Ok(())
+}
+
+/// Expected to fail (bug 572). It depends on the sizes of the groups, so several layouts are tried.
+#[test]
+#[should_panic(expected = "is past its limit on leaves")]
+fn known_572_a_repair_takes_no_machine_past_its_limit_on_leaves() {
+    for seed in 0..8 {
+        let (_, everything) = lose_a_zone(seed, Limits::default()).unwrap();
+        let most = everything - everything / 16;
+        let (_, needed) =
+            lose_a_zone(seed, Limits { metadata_bytes: most as usize, ..Limits::default() }).unwrap();
+        assert!(needed <= most, "a machine is past its limit on leaves: {needed} of {most} bytes");
+    }
 }

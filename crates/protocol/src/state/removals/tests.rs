@@ -98,8 +98,9 @@ fn a_flood_among_the_live_keys_of_any_number_of_depots_displaces_no_range_delete
         let expired = Retention::with_older(&range(7, DATE + 50, 1));
         assert_eq!(notes.within(Cause::RangeDelete, &expired).count(), 20, "{depots} depots");
         // Format 10 also notes, for each depot, where it has dropped some.
-        let most = if is_in_format_10 && depots == 5_000 { 10 << 20 } else { 5 << 20 };
-        assert!(crate::codec::encoded_len(&notes) < most, "{depots} depots");
+        let most = if is_in_format_10 { 10 << 20 } else { 5 << 20 };
+        let bytes = crate::codec::encoded_len(&notes);
+        assert!(bytes < most, "{bytes} bytes for {depots} depots");
     }
 }
 
