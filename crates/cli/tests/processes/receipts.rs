@@ -109,7 +109,9 @@ async fn a_lost_receipt_whose_tag_proves_nothing_is_refused_and_raises_only_the_
     put(&cluster.client().await, "new").await;
     let lost = eventually("a receipt comes", async || present(&[]).await.ok()?.receipt).await;
     restore_images(&cluster, &all).await;
-    put(&cluster.client().await, "other").await;
+    // A caller is known by the connection's shard too, so all three go by the route that this put has taught.
+    let caller = cluster.client().await;
+    put(&caller, "other").await;
     let any_metric = |line| {
         all.into_iter().any(|node| fetch(&cluster.local.address(node), "/metrics").unwrap().1.contains(line))
     };
@@ -117,7 +119,8 @@ async fn a_lost_receipt_whose_tag_proves_nothing_is_refused_and_raises_only_the_
 
     // After a wrong tag, its caller's right one may be a lucky guess.
     for receipt in [lost.with_tag(0), Receipt { index: lost.index ^ 1, ..lost }, lost] {
-        let refusal = present(&[receipt]).await.unwrap_err();
+        let refusal =
+            caller.pass_on(Op::Get { key: "k".into() }, Seen::new(0, vec![receipt])).await.unwrap_err();
         assert!(matches!(refusal, Error::Refused { kind: Some(FailureKind::RolledBack), .. }), "{refusal}");
         let status = cluster.run("status").stdout;
         assert!(
