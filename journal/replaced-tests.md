@@ -1089,7 +1089,7 @@ Somebody who wrote none of them read every test, script and judge that was chang
 
 The changelog states each: exit code 4 of `cert revoke`, in the tests and in `short-revocations`; the refusal of a smaller role, in `renewal.rs`; a bare majority that accepts a loss, or needs `vouch` after a reboot, in the scripts, the seeds' operator and `rule9-reboots-need-no-operator`;
 keys in doubt; deadlines over gRPC; keys that are text, in the model of `counts.rs`; the planner's seats for a lone machine; a resumed backup, in `delete_what_was_copied`.
-Two costs are not there. A flood of deletes of expired scans in one depot now displaces another depot's notes, which ends a backup in format 10, and before that is silent. And a Python write behind a proxy whose machines have just frozen is unknown, where it was refused.
+It lacked two costs, which we added. A flood of deletes of expired scans in one depot now displaces another depot's notes, which ends a backup in format 10, and before that is silent. And a Python write behind a proxy whose machines have just frozen is unknown, where it was refused.
 
 ### As strict
 
