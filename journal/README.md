@@ -131,6 +131,7 @@ that the work began from.
 | [combined-seeds](combined-seeds.md) | Seeds that combine the index, the feed and retention with faults |
 | [keys-that-read-as-scans](keys-that-read-as-scans.md) | Why retention cannot tell some binary keys from scans |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
+| [promises-in-format-10](promises-in-format-10.md) | The check of merges, holds and the other fixes for lost data |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |

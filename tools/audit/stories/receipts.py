@@ -4,7 +4,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from time import sleep, time
 
-from rig import FIRST, PROXY, Rig, key, now, sh
+from rig import CLIENTS, FIRST, PROXY, Rig, key, now, sh
 
 from .commands import Connection, field, fields
 from .steps import OPERATOR, accept_loss, as_operator, edge, home, join, jolt, story, vouch_as_advised
@@ -33,8 +33,12 @@ def witnesses(r):
         for i in restored:
             r.photograph(i)
         sleep(4)
+        # Another group may have just two of them. Its last 200 ms reach no witness, and may not reach its third member.
+        r.deafen(r.members - set(lagging), [CLIENTS])
+        sleep(1)
         r.kill(*restored)
         restore_images(r, restored)
+        r.heal()
         r.start(*members)
         sleep(6)
         vouch_as_advised(r)
