@@ -1,0 +1,23 @@
+# What is left of lost data and wrong answers
+
+Every numbered bug that lost data or answered wrongly is fixed in format 10, or is in [the fault model](../docs/fault-model.md). Their authors, and those who then tried to break the fixes, also named the cases below. Most were found by reading, and none has a number or a test yet. Each needs to be staged, and then fixed or proved to belong in the fault model.
+
+## Cases that can give a wrong answer
+
+| Case | Where it is argued | The next design |
+|---|---|---|
+| A recovery from a deposed leader stores an add-only role's batch whose retry was denied, and lists no doubt. It is the kind of bug 412 | [merges](merges.md#what-is-left) | Mark such a fill in the log, so that only those are doubted |
+| Two copies were rolled back, and a backup is of the other history. A merge then removes a record that only the survivor had, although it saves it first | The same | Doubt a delete unless the backup's history is known to be the survivor's |
+| A merge of the remains of a majority that ran on left one key outdated, and did not list it. The last release exited with 1 for such a key | [replaced-tests](replaced-tests.md) | The same |
+| Two rolled-back copies and a `vouch` can give a revision out again. The clocks used to prevent that | [revisions](bug-456-restoring-computers-clock.md) | Leap to the roster's ceiling when a group goes on by `vouch` |
+| A restore overrules the minority of a group's clocks, and a fork one slow clock. A recovery whose survivors all missed a restore needs a true clock too. The fault model should take only the case in which every clock is wrong | [merges-beside-other-features](merges-beside-other-features.md) | Go by the latest clock that the operator confirms |
+| Before `upgrade finalize`, one depot's flood of deletes can leave another's deleted, expired scans in a continued backup. The last release rationed its notes by depot | [holds](holds.md#what-is-left) | Refuse the increment in format 9 too |
+| `cert revoke` exits with 0 without asking a machine that was drained while it was cut off. A rebooted bare majority takes `vouch` from an admin whose revocation a rollback has hidden | [revocations](revocations.md), [suspects](suspects.md) | Name the removed machines that have not been told. Take that word only from a machine's own certificate |
+| The audit trail: a rollback asks only its partners, and `/readyz` can be one ping early | Bug 528's entry | Ask every machine after any start that is not proven |
+
+## Cases that refuse or mislead
+
+- Eight forgers behind one proxy can turn the alert of a rollback into the lesser one, and an invented recovery is reported while half the machines are away (bug 390). The request is refused in any case.
+- A rebooted bare majority of an odd number of machines waits for one more, or for `vouch`, even in groups that have all their members ([suspects](suspects.md)).
+- Any caller that may delete can end a continued backup with about 70,000 deletes of expired scans, and `status` does not show it ([holds](holds.md#what-is-left)).
+- The fault model has one case more than was planned: [every clock stands still](../docs/fault-model.md#every-clock-stands-still). It has its two runs, but no test of what detects it.
