@@ -1,6 +1,6 @@
 # The check of format 10's fixes
 
-Somebody who wrote none of the fixes for lost data held them against [the promises](../docs/promises.md), on debug builds and a crowded computer. The commits were `e5c9beff`, `b32b3a24` and `3298d6c5`, so later fixes are not covered here.
+Somebody who wrote none of the fixes for lost data held them against [the promises](../docs/promises.md), on debug builds and a crowded computer. The commits were `e5c9beff`, `b32b3a24` and `3298d6c5`, and then [`8de2145d`](#after-the-last-fix).
 
 ## What ran
 
@@ -31,6 +31,13 @@ After one recovery in format 10, no key was in doubt in three cases, with 288 to
 
 No `B` row has changed. D24, D43, D61, D102, D103, D107, D121 and D127 now have a condition or an exception that they lacked. The fault model has one case that was no listed bug, but a caveat of the guide: every clock stands still.
 
+## After the last fix
+
+On `8de2145d`, 19 stories ran on four cores with seeds 9201, 9203 and 9204, and recorded 637,000 operations under 442 faults. Eighteen held, among them four of the new ones, the upgrade with TLS, `chaos` and `python`. The reproductions and their controls passed again, and the delete in a machine's remains was listed.
+A minute of torture with TLS, proxies, shards and the index passed (seed 9202), as 90 seconds had on `3298d6c5` (seed 9109). The Python client of `49cb1986` held in `python` against `3298d6c5`.
+
+`parcels-in-motion` gave no wrong answer, but twice had too few whole lookups to count: 97 and then 166, where it needs over 200. Four cores may be too few for its burst of 60,000 inserts a second, but we did not show that.
+
 ## What was not tested
 
-About 110 stories did not run, among them `thousand`, `segments`, `old-stamps` and those of full or faulty disks. No story gives a word with `--doubtful`, merges beside a retention, or holds a backup across the upgrade.
+About 100 stories did not run, among them `thousand`, `segments`, `old-stamps` and those of full or faulty disks. No story gives a word with `--doubtful`, merges beside a retention, or holds a backup across the upgrade.
