@@ -17,4 +17,4 @@ That a later page proves completeness again is a needless cost, which belongs wi
 
 **Why no entry moved.** The story's four probes lacked the byte for the parcel's length, so they all lay in the index's last leaf. With true probes, 4 of 36 runs still moved nothing, since the planner need not. Up to five bursts did not help either: one run of three moved nothing, and another left the index too far behind. The story now offers entries to other groups itself, with the hidden command `rightlink move`.
 
-**Replaced tests.** The one check became three. Every lookup of `old`, which a thread now repeats under the faults, must have all its scans or exit with 3. The index must catch up once the faults are over. The lookup must then be whole. On a starved computer the story can still end with too few whole lookups, and says that it has shown nothing.
+**Replaced tests.** The one check became three. Every lookup of `old`, which a thread now repeats under the faults, must have all its scans or exit with 3. The index must catch up once the faults are over. The lookup must then be whole. On a starved computer the story can still end with too few whole lookups, and says that it has shown nothing. It did so twice on four cores with the source of `8de2145d`, and held in two runs of two on the idle computer, with 544 and 713 whole lookups.

@@ -65,6 +65,7 @@ Nor did we try less optimisation for the dependencies, which take the build's fi
 `./test` then took 333 s from an empty `target`, while another build ran beside it. Two tests failed in that run for reasons of their own, and neither cut it short.
 The disk's four longest modules, which had taken 66 s, were then left to `--all` too. A run of `4cedc592` on a third machine ended its build at 176 s and the tests that compute at 255, but took 393 s in all.
 Three tests failed in it, and one of those held the last phase for 138 s by waiting in vain. That phase's other stages took at most 39 s.
+The source of `8de2145d` passed in 264 s, from a fresh clone on an idle computer that had the crates already. `--all` took 1,456 s there, beside other work on four of its cores. Each is one run.
 
 `./test` had also failed with `RUST_BACKTRACE=1`, and CI had not. One test measures the memory of its whole process, into which, we think, another test's backtrace loaded the debug information, and CI built without any.
 That test now runs itself again in a process of its own. CI builds as a user does, and sets the variable.
