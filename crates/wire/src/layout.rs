@@ -4,19 +4,24 @@
 //! a scan            depot (4 bytes) | time (8) | parcel (1 or more)
 //! text, or any other bytes, up to RESERVED_START
 //! an index entry    0xff × 8 | length, 1 to 64 | parcel | time (8) | depot (4)
-//! not yet used      0xff × 8 | 65 to 255 | ...
+//! the index's spare 0xff × 8 | 65 to 127 | ...
+//! a table's key     0xff × 8 | kind, 128 to 131 | number (3) | the user's key
+//! not yet used      0xff × 8 | 132 to 255 | ...
 //! ```
 //!
 //! Numbers are big-endian, so keys sort as their fields do. Log entries are applied by these rules, so a change to one needs
 //! a new format.
 //!
-//! The [reserved keys](is_reserved) and the [index's keys](index_keys) are the same today. Ask for the first to learn where
-//! users' records end, and for the second to count or remove entries. Tables can then take the unused prefixes, and only the
-//! second has to end sooner.
+//! The keys before [`RESERVED_START`] are the *default table*. Before format 10 users could also have any of the later ones,
+//! while the parcel index was off.
+
+mod table;
 
 use std::ops::{Range, RangeInclusive};
 
 use rightlink_tree::{Fences, first_bytes};
+
+pub use self::table::*;
 
 pub const DEPOT_BYTES: usize = size_of::<u32>();
 /// A depot and a time. A scan's key is longer, since it has a parcel.
@@ -27,10 +32,12 @@ pub const END_OF_SCAN_TIMES: u64 = 253_402_207_200_000_001;
 /// The years 2000 to 2099, in which a scan is plausible, in seconds since 1970.
 pub const PRESENT_SECONDS: Range<u128> = 946_684_800..4_102_444_800;
 
-/// While the parcel index is on, users have no keys from this one to the end of the key space.
+/// The default table ends here, and the parcel index and the other tables follow.
 pub const RESERVED_START: &[u8] = &[0xff; 8];
 /// Every entry of the parcel index begins with this.
 pub const INDEX_START: &[u8] = RESERVED_START;
+/// The index's keys end here, and the tables begin.
+pub const TABLES_START: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x80];
 /// An entry has no more of its parcel than this, so its ninth byte is no greater.
 pub const MAX_INDEXED_PARCEL_BYTES: usize = 64;
 
@@ -147,7 +154,7 @@ pub fn scan_key(depot: u32, micros: u64, parcel: &[u8]) -> Vec<u8> {
     [&time_bound(depot, micros), parcel].concat()
 }
 
-/// Whether users cannot have this key while the parcel index is on.
+/// Whether the key lies beyond the default table.
 #[inline]
 pub fn is_reserved(key: &[u8]) -> bool {
     key >= RESERVED_START
@@ -158,15 +165,20 @@ pub fn ordinary_keys() -> Fences {
     Fences::new(&[], Some(RESERVED_START))
 }
 
-/// Returns the keys that are the parcel index's own while it is on. Turning it off empties them.
+/// Returns all the keys that are reserved. Before format 10 the parcel index took them all while it was on.
+pub fn reserved_keys() -> Fences {
+    Fences::new(RESERVED_START, None)
+}
+
+/// Returns the keys of the parcel index. Turning it off empties them.
 pub fn index_keys() -> Fences {
-    Fences::new(INDEX_START, None)
+    Fences::new(INDEX_START, Some(TABLES_START))
 }
 
 /// Whether the key is among the [`index_keys`].
 #[inline]
 pub fn is_index_key(key: &[u8]) -> bool {
-    key.starts_with(INDEX_START)
+    key.starts_with(INDEX_START) && key < TABLES_START
 }
 
 #[cfg(test)]

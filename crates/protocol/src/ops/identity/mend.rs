@@ -45,7 +45,7 @@ pub fn read(
     // The keys in the range of the parcel index may be its entries.
     let (keys, rebuilt) = match served.without(&index_keys()).find(|part| part.low == served.low) {
         Some(keys) => ledger.ext.rebuilt.first_among(&keys),
-        None => (served, None),
+        None => (served.intersect(&index_keys()).expect("it begins there"), None),
     };
     let mut page = MergePage { rebuilt, seen: ledger.last_revision(), ..MergePage::empty(keys) };
     let Some(Rebuilt { resumed_at, .. }) = rebuilt.filter(|_| with_records) else {

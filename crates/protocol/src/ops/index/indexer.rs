@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Revision};
-use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, index_keys, ordinary_keys};
+use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, ordinary_keys};
 
 use super::outbox::Outbox;
 use super::progress::Progress;
@@ -300,7 +300,7 @@ fn records_owed(state: &GroupState) -> u64 {
 
 /// Returns the first key that the group has in the index's range, if any, or `None` while a leaf is being read.
 fn first_key_in_range(state: &GroupState, env: &mut Env) -> Option<Option<Key>> {
-    let range = index_keys();
+    let range = super::range(&state.ledger);
     for leaf in state.nodes.overlapping(Level::LEAF, &range) {
         if let Some(first) = leaf.image(&mut env.storage.pages).ok()?.leaf()?.within(&range).next() {
             return Some(Some(first.key.into()));

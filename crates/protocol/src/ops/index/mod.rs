@@ -15,20 +15,20 @@ mod transfer;
 mod vacancy;
 
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
-use rightlink_wire::{Outcome, index_keys};
+use rightlink_wire::{Outcome, index_keys, reserved_keys};
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
 pub use self::sweep::IndexSweep;
 pub use self::transfer::{
-    Handed, build_of, keys_of_records, make_way, note_letting_go, records_among, take_over,
+    Handed, build_of, make_way, may_have_records, note_letting_go, records_among, take_over,
 };
 use super::Applied;
 use super::records::{clear, write};
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::roster::IndexBuild;
-use crate::state::{DebtId, GroupState, Nodes};
+use crate::state::{DebtId, GroupMeta, GroupState, Nodes};
 use crate::{Format, Index};
 
 /// All but the first are for one build, and do nothing in another.
@@ -88,14 +88,19 @@ fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
     let (old, next_revision) = (state.ledger.ext.indexed.build, state.ledger.last_revision().next());
     if build > old {
         if old.is_on() && old.switches != build.switches {
-            drop_entries(&Fences::all(), at, &mut state.nodes);
+            drop_entries(&Fences::all(), at, state);
         }
         state.ledger.ext.indexed.begin(build, next_revision);
     }
 }
 
-fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
-    let Some(keys) = within.intersect(&index_keys()) else { return };
+/// Returns the keys that the index takes while it is on, by the group's own format.
+pub fn range(ledger: &GroupMeta) -> Fences {
+    if ledger.format() >= Format::V10 { index_keys() } else { reserved_keys() }
+}
+
+fn drop_entries(within: &Fences, at: Index, GroupState { nodes, ledger, .. }: &mut GroupState) {
+    let Some(keys) = within.intersect(&range(ledger)) else { return };
     for extent in nodes.extents_within(Level::LEAF, &keys).collect::<Vec<_>>() {
         clear::empty(&extent, Revision::NONE, at, nodes);
     }
@@ -104,7 +109,7 @@ fn drop_entries(within: &Fences, at: Index, nodes: &mut Nodes) {
 /// Must be called when an operator gives up what damaged leaves held of these keys.
 pub fn note_giving_up(keys: &Fences, state: &mut GroupState) {
     let build = state.ledger.ext.indexed.build;
-    if build.is_on() && keys.overlaps(&index_keys()) {
+    if build.is_on() && keys.overlaps(&range(&state.ledger)) {
         state.ledger.ext.indexed.has_lost_entries |= state.ledger.format() < Format::V9;
         state.ledger.ext.note_lost_entries(build);
     }

@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Point, Version};
-use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_from};
+use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_from, index_keys};
 
 use super::entry;
 use crate::base::ids::HandoffNumber;
@@ -123,7 +123,9 @@ impl IndexSweep {
     fn gather(&mut self, is_old: impl Fn(&[u8]) -> bool, nodes: &mut Nodes, env: &mut Env) {
         let mut reads = 0..ENTRIES_READ_A_TICK;
         for _ in 0..LEAVES_A_TICK {
-            let Some(rest) = self.cursor.take().map(|cursor| Fences::new(&cursor, None)) else { return };
+            let rest =
+                self.cursor.take().and_then(|cursor| Fences::new(&cursor, None).intersect(&index_keys()));
+            let Some(rest) = rest else { return };
             let Some(keys) =
                 nodes.overlapping(Level::LEAF, &rest).find_map(|leaf| leaf.fences().intersect(&rest))
             else {

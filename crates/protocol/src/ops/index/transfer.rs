@@ -4,10 +4,10 @@
 //! build under which they were let go of. Where two builds disagree the records win, since entries can be made again.
 
 use rightlink_tree::{Fences, Level, Record, Records, Revision};
-use rightlink_wire::index_keys;
+use rightlink_wire::{index_keys, is_index_key};
 use serde::{Deserialize, Serialize};
 
-use super::{drop_entries, entry, switch};
+use super::{drop_entries, entry, range, switch};
 use crate::base::planted::planted;
 use crate::message::leaves::Run;
 use crate::ops::travel::Arrival;
@@ -40,12 +40,17 @@ impl Handed {
 }
 
 /// Whether these are leaves that reach into the index's range.
-fn reaches_in(run: &Run) -> bool {
-    run.level == Level::LEAF && run.fences.overlaps(&index_keys())
+fn reaches_in(run: &Run, ledger: &GroupMeta) -> bool {
+    run.level == Level::LEAF && run.fences.overlaps(&range(ledger))
 }
 
 pub(super) fn is_giving_from_range(state: &GroupState) -> bool {
-    state.ledger.handoffs.outgoing().iter().any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding)))
+    state
+        .ledger
+        .handoffs
+        .outgoing()
+        .iter()
+        .any(|outgoing| reaches_in(&Run::of(&outgoing.forwarding), &state.ledger))
 }
 
 /// Returns the build that governs `keys`, which lie in one of the group's leaves.
@@ -56,9 +61,9 @@ pub fn build_of(keys: &Fences, ledger: &GroupMeta) -> IndexBuild {
     left_in.unwrap_or(ledger.ext.indexed.build)
 }
 
-/// Returns those of `keys`, which lie in one of the group's leaves, that are for records.
-pub fn keys_of_records(keys: &Fences, ledger: &GroupMeta) -> Option<Fences> {
-    if build_of(keys, ledger).is_on() { keys.without(&index_keys()).next() } else { Some(keys.clone()) }
+/// Whether any of `keys`, which lie in one of the group's leaves, can be a record's.
+pub fn may_have_records(keys: &Fences, ledger: &GroupMeta) -> bool {
+    !build_of(keys, ledger).is_on() || !index_keys().encloses(keys)
 }
 
 /// Returns those of a leaf's `records` that lie within `keys`, without the entries. A salvage takes only these.
@@ -72,14 +77,17 @@ pub fn records_among(
     staged: &Staged,
     latest: IndexBuild,
 ) -> Records {
-    if !keys.overlaps(&index_keys()) || !staged.has_fetched(keys) {
-        return keys_of_records(keys, ledger).map(|keys| records.clip(&keys)).unwrap_or_default();
+    if !keys.overlaps(&index_keys()) {
+        return records.clip(keys);
     }
-    let build = build_of(keys, ledger);
+    let (build, is_fetched) = (build_of(keys, ledger), staged.has_fetched(keys));
     let has_missed_switch = build.switches != latest.switches;
-    let is_entry = |record: &Record<'_>| {
-        record.value.is_some_and(|value| entry::is_like_entry(record.key, value))
-            && if has_missed_switch { record.revision == Revision::NONE } else { build.is_on() }
+    let is_entry = |record: &Record<'_>| match is_fetched {
+        true => {
+            record.value.is_some_and(|value| entry::is_like_entry(record.key, value))
+                && if has_missed_switch { record.revision == Revision::NONE } else { build.is_on() }
+        }
+        false => build.is_on() && is_index_key(record.key),
     };
     let mut kept = Records::default();
     records.within(keys).filter(|record| !is_entry(record)).for_each(|record| _ = kept.push(record));
@@ -106,7 +114,7 @@ pub fn make_way(arrival: &Arrival<'_>, state: &mut GroupState) {
         return;
     }
     let Arrival { run, at, index: Handed { build, .. }, brings_index_keys, .. } = *arrival;
-    let is_in_range = reaches_in(&Run::of(run));
+    let is_in_range = reaches_in(&Run::of(run), &state.ledger);
     if is_in_range && state.ledger.format() < Format::V9 {
         switch(build, at, state);
     } else if brings_index_keys && !build.is_on() && state.ledger.ext.indexed.build.is_on() {
@@ -127,13 +135,14 @@ pub fn take_over(arrival: &Arrival<'_>, state: &mut GroupState) {
     let Arrival { run, at, index: Handed { build, since, covers_every_date }, brings_index_keys, .. } =
         *arrival;
     let is_ahead_of_giver = state.ledger.format() >= Format::V10 && !covers_every_date;
-    let ext = &mut state.ledger.ext;
-    if reaches_in(&Run::of(run)) && build.is_on() && build.switches != ext.indexed.build.switches {
-        drop_entries(&run.fences, at, &mut state.nodes);
+    let is_of_another_build = build.is_on() && build.switches != state.ledger.ext.indexed.build.switches;
+    if reaches_in(&Run::of(run), &state.ledger) && is_of_another_build {
+        drop_entries(&run.fences, at, state);
         if brings_index_keys {
-            ext.note_lost_entries(build);
+            state.ledger.ext.note_lost_entries(build);
         }
     }
+    let ext = &mut state.ledger.ext;
     let lacks_odd_dates = is_ahead_of_giver && run.fences.overlaps(&Indexed::keys_like_text());
     let since = if build == ext.indexed.build && !lacks_odd_dates { since } else { Revision::NONE };
     let mut leaves = state.nodes.overlapping(Level::LEAF, &run.fences);
@@ -153,7 +162,7 @@ pub(super) fn due_reservation(build: IndexBuild, ledger: &GroupMeta) -> Option<I
 /// Turns the index off in this group, which is about to have users' records in its range.
 fn make_way_for_records(off: IndexBuild, at: Index, state: &mut GroupState) {
     let (on, next_revision) = (state.ledger.ext.indexed.build, state.ledger.last_revision().next());
-    drop_entries(&Fences::all(), at, &mut state.nodes);
+    drop_entries(&Fences::all(), at, state);
     state.ledger.handoffs.keep_index_build(on);
     state.ledger.ext.note_lost_entries(on);
     state.ledger.ext.indexed.begin(off, next_revision);
@@ -272,7 +281,7 @@ mod tests {
             let GroupState { nodes, ledger, .. } = &state;
             for (leaf, switches) in nodes.iter().zip([own, own, first, second]) {
                 let (is_kept, is_record) = (leaf.leaf().unwrap().size().records == 1, switches % 2 == 0);
-                let is_visible = is_kept && keys_of_records(leaf.fences(), ledger).is_some();
+                let is_visible = is_kept && may_have_records(leaf.fences(), ledger);
                 assert_eq!(is_visible, is_record, "{own} {first} {second}");
                 assert!(is_kept || ledger.ext.entries_lost_in.switches >= switches, "{own} {first} {second}");
             }

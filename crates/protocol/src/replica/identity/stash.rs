@@ -110,7 +110,7 @@ impl Core {
         ledger.ext.indexed.build = build;
         leaves.retain(|leaf| {
             leaf.leaf().and_then(Leaf::exact_records) != Some(0)
-                && index::keys_of_records(leaf.fences(), &ledger).is_some()
+                && index::may_have_records(leaf.fences(), &ledger)
         });
         if leaves.is_empty() {
             return;

@@ -1,7 +1,6 @@
 //! What a handoff carries: the giver's leader writes it into a stream, and every replica of the receiver applies it.
 
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Revision};
-use rightlink_wire::index_keys;
 use serde::{Deserialize, Serialize};
 
 use super::settle_in;
@@ -188,7 +187,7 @@ fn take_over(
     }
     state.nodes.note(Moment::TakenOver);
     make_room(forwarding, at, state);
-    let range = index_keys();
+    let range = crate::ops::index::range(&state.ledger);
     let brings_index_keys =
         nodes.iter().filter_map(NodeImage::leaf).any(|records| records.within(&range).len() > 0);
     let index = handed.unwrap_or_default();
