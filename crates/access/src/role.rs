@@ -73,6 +73,11 @@ impl Role {
 
     /// Gives a put without a condition the one under which an add-only role may make it. So its program needs no change.
     pub(crate) fn restrict(&self, op: &mut Op) {
+        if let Op::Write { write: Write::Atomic(atomic), .. } = op
+            && self.is_add_only()
+        {
+            atomic.restrict_to_adding();
+        }
         if let Op::Write { write, .. } = op
             && self.is_add_only()
             && let (Keys::One(key), Some(value), None) =
@@ -186,6 +191,7 @@ fn stays_within(depots: &Depots, keys: Keys<'_>) -> Result<(), &'static str> {
             (depots.cover(from, to.map(|to| &to[..])), "may not use a range that leaves its depots")
         }
         Keys::Rows(fill) => (fill.rows().iter().all(|(key, _)| depots.run_around(key).is_some()), OUTSIDE),
+        Keys::Steps(atomic) => (atomic.keys().all(|key| depots.run_around(key).is_some()), OUTSIDE),
         Keys::Any => (false, "may not look a parcel up, since that reads every depot"),
         Keys::None => (false, OUTSIDE),
     };

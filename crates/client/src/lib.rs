@@ -32,6 +32,7 @@
 //! This crate only gives it sockets and a clock.
 
 mod admin;
+mod atomic;
 mod binding;
 mod bulk;
 mod client;
@@ -57,6 +58,7 @@ mod tests;
 pub mod under_way;
 
 pub use admin::{AdminConnection, CommandId, admin};
+pub use atomic::AtomicOutcome;
 pub use binding::{Binding, Host};
 pub use bulk::Bulk;
 pub use client::{Client, Location, MAX_TIMEOUT, Options};
@@ -74,8 +76,8 @@ pub use rightlink_core::client::feed::Until;
 pub use rightlink_core::{ClusterId, Depots};
 pub use rightlink_tree::Rows;
 pub use rightlink_wire::{
-    Bucket, ChangePage, Condition, Explanation, FailureKind, Gap, Grouping, Page, Reason, Revision, Route,
-    Scan, Where, Whereabouts,
+    Action as AtomicAction, Bucket, ChangePage, Condition, Explanation, FailureKind, Gap, Grouping, Page,
+    Reason, Revision, Route, Scan, Step as AtomicStep, Where, Whereabouts,
 };
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};

@@ -26,6 +26,8 @@ pub struct KeyAnswer {
     pub revision: Option<Revision>,
     /// Whether it was a write, and its condition held or it had none.
     pub is_written: bool,
+    /// The step of an atomic write whose condition failed.
+    pub unmet_step: Option<u16>,
     pub receipt: Option<Receipt>,
 }
 
@@ -77,17 +79,18 @@ impl Client {
         self.pass_on(Op::Write { id: None, write: Write::Conditional(write) }, Seen::default()).await
     }
 
-    /// Does a lookup, a put or a delete for somebody who keeps receipts, and has `seen` these. They are checked beside this
+    /// Does a lookup, a put, a delete or an atomic write for somebody who keeps receipts, and has `seen` these. They are checked beside this
     /// client's own, and are not kept. The call begins at once, and not only when its future is polled.
     pub fn pass_on(&self, op: Op, seen: Seen) -> impl Future<Output = Result<KeyAnswer, Error>> + use<> {
         let kind = match &op {
             Op::Get { .. } | Op::Lookup { .. } => Some((false, false)),
             Op::Write { write: Write::Put { .. } | Write::Delete { .. }, .. } => Some((true, false)),
             Op::Write { write: Write::Conditional(write), .. } => Some((true, write.condition.is_some())),
+            Op::Write { write: Write::Atomic(write), .. } => Some((true, write.has_condition())),
             _ => None,
         };
         let Some((writes, has_condition)) = kind else {
-            let reason = "the operation is no lookup, put or delete".into();
+            let reason = "the operation is no lookup, put, delete or atomic write".into();
             return ready(Err(Error::Invalid { reason })).left_future();
         };
         self.call_presenting(op, seen)
@@ -98,16 +101,17 @@ impl Client {
 
 impl KeyAnswer {
     fn of(answer: Answer, writes: bool, has_condition: bool) -> Result<KeyAnswer, Error> {
+        let unmet_step = if let Outcome::Unmet(step) = answer.outcome { Some(step) } else { None };
         let (value, revision, is_written) = match answer.outcome {
             Outcome::Value(value) if !writes => (value, None, false),
             Outcome::Found { value, revision } if !writes => (Some(value), Some(revision), false),
             Outcome::Written if writes => (None, None, true),
             Outcome::Revised(revision) if writes => (None, Some(revision), true),
-            Outcome::Kept if has_condition => (None, None, false),
+            Outcome::Kept | Outcome::Unmet(_) if has_condition => (None, None, false),
             _ => return Err(mismatch(writes)),
         };
         // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
         let value = value.as_deref().map(Bytes::copy_from_slice);
-        Ok(KeyAnswer { value, revision, is_written, receipt: answer.receipt })
+        Ok(KeyAnswer { value, revision, is_written, unmet_step, receipt: answer.receipt })
     }
 }

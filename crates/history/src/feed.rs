@@ -70,7 +70,7 @@ impl History {
     fn record_rows(&mut self, timing: Timing, keys: Fences, rows: RowsBuilder) {
         if !keys.is_empty() {
             let page = Outcome::Page(Page { rows: rows.finish(), cursor: None });
-            self.record(timing, &Op::Scan(Scan::of(&keys)), Ending::Ok(&page));
+            self.record_each_key(timing, &Op::Scan(Scan::of(&keys)), Ending::Ok(&page));
         }
     }
 }

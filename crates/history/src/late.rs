@@ -13,10 +13,11 @@ use crate::{Ending, History, Timing, Violation, ViolationKind, shrink};
 impl History {
     /// Adds an operation whose outcome is unknown, and whose timeout has passed by `lapsed`.
     pub fn record_given_up(&mut self, timing: Timing, op: &Op, lapsed: u64) {
-        if let Op::Write { .. } = op {
-            self.lapses.insert(OperationId(self.len() as u32), lapsed);
-        }
+        let first = self.len() as u32;
         self.record(timing, op, Ending::Unknown);
+        if let Op::Write { .. } = op {
+            self.lapses.extend((first..self.len() as u32).map(|id| (OperationId(id), lapsed)));
+        }
     }
 }
 
@@ -29,7 +30,9 @@ pub(crate) fn check(history: &History, key: KeyId, mut accesses: Vec<Access>) ->
         let later = writes(Status::Ok).filter(|later| later.interval.start > lapsed);
         Some((write, *later.min_by_key(|later| later.interval.end)?))
     };
-    let replaced: Vec<(Access, Access)> = writes(Status::Unknown).filter_map(with_successor).collect();
+    // An atomic write that was given up counts as answered once it has been read.
+    let replaced: Vec<(Access, Access)> =
+        writes(Status::Unknown).chain(writes(Status::Ok)).filter_map(with_successor).collect();
     if replaced.is_empty() {
         return Ok(());
     }

@@ -3,7 +3,7 @@
 //! [`History::record`] takes each operation once it has ended, in any order, and [`History::check`] gives
 //! the verdict. The store is assumed to start empty, and no two puts of one key may carry the same value.
 //!
-//! The promises come down to four checks:
+//! The promises come down to five checks:
 //!
 //! - Each page of a scan is in order and inside its bounds, and its cursor skips no row of its own (`page`).
 //! - Each key is a linearizable register (`register`). A page counts as a read of every key in the span that
@@ -11,13 +11,16 @@
 //!   a refused write that took effect are all found here.
 //! - No write that was given up takes effect after one that began when its time had passed (`late`).
 //! - The revisions of each key rise with its writes, and each condition was judged rightly (`revisions`).
+//! - The steps of an atomic write are made all at one moment, or not at all (`atomic`).
 //!
 //! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`), and a lookup by
 //! parcel as lookups by key (`parcels`).
 //!
-//! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The last check is
+//! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The check of revisions is
 //! quadratic in the accesses to a key, and is made only where some operation has a revision or a condition.
 
+mod atomic;
+mod bank;
 mod by_key;
 mod contender;
 mod export;
@@ -32,6 +35,7 @@ mod revisions;
 mod shrink;
 mod violation;
 
+pub use bank::{BANK, Teller, unbalanced};
 pub use contender::Contender;
 pub use feed::FeedCopy;
 pub use parcels::draw_parcel_operation;
@@ -67,6 +71,6 @@ impl History {
                 late::check(self, key, accesses)?;
             }
         }
-        Ok(summary)
+        self.check_atomics().map(|()| summary)
     }
 }

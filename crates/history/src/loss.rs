@@ -5,6 +5,8 @@
 
 use std::collections::HashSet;
 
+use rightlink_tree::Fences;
+
 use crate::History;
 use crate::by_key::ByKey;
 use crate::record::{Digest, KeyId, Status};
@@ -15,6 +17,13 @@ pub(crate) struct Loss {
     from: Box<[u8]>,
     to: Option<Box<[u8]>>,
     at: u64,
+}
+
+impl Loss {
+    /// Whether it has come by this time, and is of any of these keys.
+    pub fn has_befallen(&self, keys: &Fences, time: u64) -> bool {
+        self.at <= time && Fences::new(&self.from, self.to.as_deref()).overlaps(keys)
+    }
 }
 
 impl History {

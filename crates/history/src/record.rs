@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use foldhash::quality::FixedState;
 use indexmap::IndexSet;
+use rightlink_tree::Fences;
 use rightlink_wire::{Condition, Conditional, Op, Outcome, Page, Scan, Write};
 
 use crate::revisions::Note;
@@ -37,7 +38,7 @@ pub enum Ending<'a> {
 #[derive(Default)]
 pub struct History {
     keys: IndexSet<Box<[u8]>, FixedState>,
-    operations: Vec<Operation>,
+    pub(crate) operations: Vec<Operation>,
     rows: Vec<Row>,
     /// Only operations with a revision or a condition have one.
     pub(crate) notes: HashMap<OperationId, Note, FixedState>,
@@ -46,6 +47,7 @@ pub struct History {
     /// When the writes in doubt lapsed, for those that had a deadline.
     pub(crate) lapses: HashMap<OperationId, u64, FixedState>,
     pub(crate) losses: Vec<crate::loss::Loss>,
+    pub(crate) atomics: crate::atomic::Atomics,
 }
 
 /// A key or a bound.
@@ -119,6 +121,26 @@ impl History {
     /// A clear removes each key before its cursor exactly once while it runs, and no other. If its outcome is
     /// unknown, it may remove any key of its range once.
     pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
+        match (op, ending) {
+            (Op::Write { write: Write::Atomic(atomic), .. }, _) => {
+                return self.record_atomic(timing, atomic, ending);
+            }
+            (Op::Scan(scan), Ending::Ok(Outcome::Page(page))) => {
+                let (from, to, cursor) = (&scan.from[..], scan.to.as_deref(), page.cursor.as_deref());
+                let covered = match scan.reverse {
+                    true => Fences::new(cursor.unwrap_or(from), to),
+                    false => Fences::new(from, cursor.or(to)),
+                };
+                let unbalanced = crate::unbalanced(&covered, page.rows.iter());
+                self.atomics.unbalanced.extend(unbalanced.into_iter().map(|partition| (partition, timing)));
+            }
+            _ => {}
+        }
+        self.record_each_key(timing, op, ending)
+    }
+
+    /// Does the same for an operation that need not have met all its keys at one moment.
+    pub(crate) fn record_each_key(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
         assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
         if let Op::Write { write: Write::Fill(fill), .. } = op {
             // A group may decline a fill for reasons of its own, so that says nothing of the keys.
@@ -158,8 +180,14 @@ impl History {
             (Op::Write { write, .. }, _) => self.write(write, outcome),
             _ => Action::misanswered(op, outcome),
         };
-        self.notes.extend(note.map(|note| (OperationId(self.operations.len() as u32), note)));
+        let id = self.push(timing, status, action);
+        self.notes.extend(note.map(|note| (id, note)));
+        self.relate_to_atomics(id, note.and_then(|note| note.revision));
+    }
+
+    pub(crate) fn push(&mut self, timing: Timing, status: Status, action: Action) -> OperationId {
         self.operations.push(Operation { timing, status, action });
+        OperationId(self.operations.len() as u32 - 1)
     }
 
     /// Retention may remove the key's record at any time from `due` on. That is a delete which never ended, by
@@ -231,7 +259,7 @@ impl History {
         }
     }
 
-    fn intern(&mut self, key: &[u8]) -> KeyId {
+    pub(crate) fn intern(&mut self, key: &[u8]) -> KeyId {
         let index = self.keys.get_index_of(key).unwrap_or_else(|| self.keys.insert_full(key.into()).0);
         KeyId(u32::try_from(index).expect("a history holds fewer than 2^32 keys"))
     }

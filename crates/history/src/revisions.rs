@@ -16,7 +16,7 @@ use crate::{Ending, History, Violation, ViolationKind};
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Note {
     /// That of the record which it found, or of the write which it made.
-    revision: Option<Revision>,
+    pub revision: Option<Revision>,
     condition: Option<Condition>,
     pub is_unmet: bool,
 }

@@ -30,6 +30,7 @@ pub enum ViolationKind {
     RevisionsOutOfOrder,
     ConditionIgnored,
     ConditionFailedWrongly,
+    PartOfAtomic,
     /// The fault is the workload's, not the store's.
     ValueNotUnique,
 }
@@ -125,6 +126,7 @@ impl fmt::Display for ViolationKind {
             ViolationKind::RevisionsOutOfOrder => "a later operation has an earlier revision",
             ViolationKind::ConditionIgnored => "a write was made although its condition did not hold",
             ViolationKind::ConditionFailedWrongly => "a condition failed although it held all along",
+            ViolationKind::PartOfAtomic => "one read showed a part of an atomic write",
             ViolationKind::ValueNotUnique => {
                 "two puts carry the same value, so the history cannot be checked"
             }

@@ -1,6 +1,7 @@
 //! Keys as scripts write them: `7/12` is parcel 12 of depot 7, and `7/1..40` is forty keys.
 
 use bytes::Bytes;
+use rightlink_sim::BANK;
 
 use crate::line::{Line, parse};
 use crate::{Result, malformed};
@@ -41,9 +42,14 @@ impl ScriptKey {
             .into()
     }
 
-    /// Padded, so that the bytes sort as the numbers do. Depot 255 lies in the parcel index's range.
+    /// Padded, so that the bytes sort as the numbers do. Depot 255 lies in the parcel index's range, and those from 200
+    /// to 254 are partitions of an atomic table.
     pub fn bytes(self) -> Bytes {
-        let prefix: &[u8] = if self.depot == 255 { &[0xff; 8] } else { &[] };
+        let prefix: &[u8] = match self.depot {
+            255 => &[0xff; 8],
+            200..255 => &BANK.prefix(),
+            _ => &[],
+        };
         [prefix, format!("{:02}/{:05}", self.depot, self.parcel).as_bytes()].concat().into()
     }
 }

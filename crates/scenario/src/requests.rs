@@ -5,7 +5,9 @@ use std::time::Duration;
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_sim::world::{ClientNo, Ended, Ticket};
-use rightlink_wire::{Condition, Conditional, FailureKind, Op, Outcome, Scan, Where, Write};
+use rightlink_wire::{
+    Atomic, Condition, Conditional, FailureKind, Op, Outcome, Scan, Step, Where, Write, split_table,
+};
 
 use crate::cast::Who;
 use crate::keys::{ScriptKey, spell};
@@ -36,7 +38,8 @@ impl Stage {
         };
         let (mut ended, parcel) = (Vec::new(), line.option("parcel"));
         let is_old = line.option_or("is-old", false)?;
-        for key in ScriptKey::parse_all(line)? {
+        let (keys, mut steps) = (ScriptKey::parse_all(line)?, Vec::new());
+        for key in &keys {
             let key =
                 parcel.map_or(key.bytes(), |parcel| key.scan_of(parcel, if is_old { YEAR_2001 } else { 0 }));
             if is_old {
@@ -49,6 +52,14 @@ impl Stage {
                 "put" | "delete" if condition.is_some() => {
                     let write = Conditional::new(key, (verb == "put").then_some(value), condition);
                     Op::Write { id: None, write: Write::Conditional(write) }
+                }
+                "atomic" => {
+                    steps.push(Step { condition, ..Step::put(key, value) });
+                    if steps.len() < keys.len() {
+                        continue;
+                    }
+                    let write = Atomic::new(steps.drain(..)).map_err(malformed)?;
+                    Op::Write { id: None, write: Write::Atomic(Box::new(write)) }
                 }
                 "lookup" => Op::Lookup { key },
                 "put" => Op::Write { id: None, write: Write::Put { key, value } },
@@ -96,7 +107,7 @@ impl Stage {
                 break;
             };
             for (key, _) in page.rows.iter() {
-                keys.push(ScriptKey::parse(&String::from_utf8_lossy(key))?);
+                keys.push(ScriptKey::parse(&String::from_utf8_lossy(split_table(key).1))?);
             }
             self.open_scan = page.cursor.map(|cursor| {
                 scan.resume(cursor);
@@ -222,7 +233,7 @@ fn judge(ended: &[Ended], expected: &str) -> Result<String> {
 fn words(ended: &Ended) -> Vec<String> {
     let words: &[&str] = match &ended.result {
         Ok(Outcome::Written | Outcome::Revised(_)) => &["written", "judged"],
-        Ok(Outcome::Kept) => &["kept", "judged"],
+        Ok(Outcome::Kept | Outcome::Unmet(_)) => &["kept", "judged"],
         Ok(Outcome::Value(Some(value)) | Outcome::Found { value, .. }) => {
             &["found", &String::from_utf8_lossy(value)]
         }

@@ -59,6 +59,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
+        run_bytes: line.option_or("run-bytes", usual.limits.run_bytes)?,
         copy_batch_bytes: line.option_or("copy-bytes", usual.limits.copy_batch_bytes)?,
         forwarding_facts_kept: line.option_or("forwarding-facts", usual.limits.forwarding_facts_kept)?,
         electors_polled_by_each: line.option_or("polled-by-each", usual.limits.electors_polled_by_each)?,
@@ -116,7 +117,9 @@ impl Stage {
     pub fn perform(&mut self, text: &str) -> Result<Option<String>> {
         let (mut line, mut seen) = (Line::new(text), None);
         match line.word()? {
-            verb @ ("put" | "get" | "lookup" | "delete") => seen = self.request(verb, &mut line, true)?,
+            verb @ ("put" | "get" | "lookup" | "delete" | "atomic") => {
+                seen = self.request(verb, &mut line, true)?
+            }
             "begin" => seen = self.request(line.word()?, &mut line, false)?,
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
@@ -179,6 +182,7 @@ impl Stage {
             "note" => self.expect_status(diagnosis::notes, &mut line)?,
             "revoke" => seen = Some(self.revoke(&mut line)?),
             "interrupt" => self.world.interrupt_recovery(),
+            "await-drains" => self.world.await_drains()?,
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),
             verb => {

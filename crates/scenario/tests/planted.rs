@@ -76,6 +76,13 @@ mod hunt {
             Bug::ApplyRetryAgain => "shipped-retry-across-split",
             Bug::ForgetRevisionsOnMove => "revisions-rise-across-a-move",
             Bug::ConditionIgnoresProposals => "conditions-one-claim-wins",
+            Bug::ConditionIgnoresAtomic
+            | Bug::AtomicJudgesOneStep
+            | Bug::AtomicStopsAtLeafEnd
+            | Bug::AtomicTakesManyRevisions
+            | Bug::FeedShowsPartOfAtomic => "atomic-writes",
+            Bug::AtomicIgnoresDivision => "atomic-partition-after-a-recovery",
+            Bug::HandoffDividesPartition => "atomic-partition-moves-whole",
             Bug::FeedIgnoresDeletes | Bug::FeedSkipsNextRevision => "feed-across-moves",
             Bug::FeedTailOutlastsHandoff => "feed-meets-a-handoff",
             Bug::CountTrustsEstimate => "count-on-cold-leaves",

@@ -11,4 +11,5 @@ pub mod seed;
 mod violation;
 pub mod world;
 
+pub use rightlink_history::BANK;
 pub use violation::{Broken, Violation, catch_panic};

@@ -118,7 +118,11 @@ impl State {
         match write {
             _ if !self.applied.insert((id.session, id.number)) => self.repeats += 1,
             Write::Put { key, value } => drop(self.records.insert(key, value)),
-            Write::PutIfAbsent { .. } | Write::Reserve { .. } | Write::Conditional(_) | Write::Fill(_) => {
+            Write::PutIfAbsent { .. }
+            | Write::Reserve { .. }
+            | Write::Conditional(_)
+            | Write::Fill(_)
+            | Write::Atomic(_) => {
                 unreachable!("no test sends one")
             }
             Write::Delete { key } => drop(self.records.remove(&key)),

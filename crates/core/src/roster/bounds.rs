@@ -44,6 +44,7 @@ impl Change {
             | Change::Settled { .. }
             | Change::Abandon(_)
             | Change::Retired(..)
+            | Change::Stays(_)
             | Change::Told(_)
             | Change::Keeps(..)
             | Change::Incarnations(_)

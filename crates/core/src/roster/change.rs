@@ -105,6 +105,8 @@ pub enum Change {
     },
     /// From a reader, by way of the machine that dated it. Needs format 10.
     Hold(String, Hold),
+    /// From the leader of a retiring group: it has a partition that is too large to move. Needs format 10.
+    Stays(GroupId),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -201,10 +203,13 @@ impl Roster {
             // The group says so again after the recovery, which has to hear from it first.
             Change::Retired(..) if self.recovery().is_some() => {}
             Change::Retired(group, ending) => {
-                if self.remove_group(group, Stage::Retiring) {
+                // It may have lost its large partition and sealed itself before it heard that it stays.
+                let has_stayed = self.groups.get(&group).is_some_and(|entry| entry.ext.stays);
+                if self.remove_group(group, if has_stayed { Stage::Open } else { Stage::Retiring }) {
                     self.note_ending(group, ending);
                 }
             }
+            Change::Stays(group) => drain::keep_group(self, group),
             Change::Told(machine) => {
                 self.untold.remove(&machine);
                 self.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);

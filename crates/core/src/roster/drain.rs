@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use rightlink_tree::GroupId;
 use rightlink_wire::{node_address, split_shard};
 
 use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
@@ -63,8 +64,9 @@ pub fn cancel_if_too_few_remain(roster: &mut Roster) {
 /// has yet to hear of any fact begins its searches there.
 pub fn retire_surplus(roster: &mut Roster) {
     let surplus = roster.lasting_groups().saturating_sub(GROUPS_LED_BY_EACH * roster.staying());
-    let open =
-        roster.tree_groups().filter(|&(group, entry)| group != FIRST_GROUP && entry.stage == Stage::Open);
+    let open = roster
+        .tree_groups()
+        .filter(|&(group, entry)| group != FIRST_GROUP && entry.stage == Stage::Open && !entry.ext.stays);
     let mut ranked: Vec<_> = open
         .take_while(|_| surplus > 0)
         .map(|(group, entry)| {
@@ -75,6 +77,13 @@ pub fn retire_surplus(roster: &mut Roster) {
     ranked.sort_unstable();
     for Reverse((.., group)) in ranked.into_iter().take(surplus) {
         roster.groups.entry(group).and_modify(|entry| entry.stage = Stage::Retiring);
+    }
+}
+
+/// Opens a retiring group again. Its replicas then move as those of any other do.
+pub fn keep_group(roster: &mut Roster, group: GroupId) {
+    if let Some(entry) = roster.groups.get_mut(&group).filter(|entry| entry.stage == Stage::Retiring) {
+        (entry.stage, entry.ext.stays) = (Stage::Open, true);
     }
 }
 

@@ -27,12 +27,14 @@ extension! {
     pub struct GroupEntryExt for EncodedGroupEntry {
         /// The format of the group's first state, on which its founders must agree whichever edition each has.
         1 => pub first_format: Format,
+        /// It was to retire, but has a partition that is too large to move. It is not chosen again.
+        72 => pub stays: bool,
     }
 }
 
 impl GroupEntryExt {
     pub(super) fn founded_in(format: Format) -> GroupEntryExt {
-        GroupEntryExt { first_format: format }
+        GroupEntryExt { first_format: format, stays: false }
     }
 }
 

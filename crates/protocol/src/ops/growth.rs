@@ -18,11 +18,14 @@ impl Command<'_> {
         match self {
             Command::Logged(write) | Command::Conditional(write) | Command::Proxied(write, ..) => {
                 match write.effect {
-                    WriteEffect::Put { .. } | WriteEffect::Fill { .. } => Growth::Records,
-                    WriteEffect::Delete { .. } => Growth::Tombstones,
-                    WriteEffect::Keep { .. } | WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => {
-                        Growth::Slight
+                    WriteEffect::Put { .. } | WriteEffect::Fill { .. } | WriteEffect::Atomic { .. } => {
+                        Growth::Records
                     }
+                    WriteEffect::Delete { .. } => Growth::Tombstones,
+                    WriteEffect::Keep { .. }
+                    | WriteEffect::Unmet { .. }
+                    | WriteEffect::Clear(_)
+                    | WriteEffect::ClearInPlace(_) => Growth::Slight,
                 }
             }
             Command::Write { value: Some(_), .. }

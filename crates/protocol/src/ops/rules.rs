@@ -5,7 +5,7 @@
 //! are about what waits for what, and who may vote, so only the simulator can see them broken.
 
 use rightlink_tree::{Fences, Level, Point, Revision};
-use rightlink_wire::WriteId;
+use rightlink_wire::{WriteId, divides_partition, partition_keys};
 
 use super::records::digest;
 use super::{Applied, Command, Target};
@@ -32,7 +32,8 @@ enum Subject {
         fences: Fences,
         was_root: bool,
     },
-    LetGo(Run),
+    /// The run, and whether it has a part of a partition that the group has whole.
+    LetGo(Run, bool),
     Other,
 }
 
@@ -60,7 +61,14 @@ impl Before {
             }
             Command::Split(command) => split(state.nodes.get(&command.node)),
             Command::Cut(key) => split(state.nodes.serving(Level::LEAF, Point::At(key))),
-            Command::LetGo(run, _) => Subject::LetGo(run.clone()),
+            Command::LetGo(run, _) => {
+                let is_whole = |keys| {
+                    state.nodes.extent(run.level, run.fences.top()).is_some_and(|own| own.encloses(&keys))
+                };
+                let mut inside =
+                    run.fences.bounds().filter(|bound| run.level == Level::LEAF && divides_partition(bound));
+                Subject::LetGo(run.clone(), inside.any(|bound| partition_keys(bound).is_some_and(is_whole)))
+            }
             _ => Subject::Other,
         };
         Before { revision: state.ledger.last_revision(), format: state.ledger.format(), subject }
@@ -98,11 +106,12 @@ impl Before {
                     "Rule 2: a split has left no duty to post it",
                 )
             }
-            Subject::LetGo(Run { level, fences }) if has_reshaped => {
+            Subject::LetGo(Run { level, fences }, divides) if has_reshaped => {
+                require(!divides, "a handoff has divided a partition")?;
                 let is_leaving = state.nodes.overlapping(level, &fences).all(|node| node.leaving);
                 require(is_leaving, "Rule 10: the group still serves keys that it has let go of")
             }
-            Subject::Split { .. } | Subject::LetGo(_) | Subject::Other => Ok(()),
+            Subject::Split { .. } | Subject::LetGo(..) | Subject::Other => Ok(()),
         }
     }
 }

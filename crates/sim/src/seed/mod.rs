@@ -1,6 +1,7 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
 mod ailment;
+mod atomics;
 mod combined;
 mod conditions;
 mod contest;
@@ -31,9 +32,9 @@ mod workload;
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::feed::Until;
+use rightlink_protocol::{Format, MachineId};
 
 pub use self::combined::run_combined;
 use self::contest::Contests;
@@ -92,6 +93,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         shards::draw,
         upgrade::draw_with_features,
         fills::draw,
+        atomics::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -133,6 +135,12 @@ pub fn run_conditional(seed: u64, detail: Detail) -> Run {
 /// Runs one cluster whose clients also send fills.
 pub fn run_filled(seed: u64, detail: Detail) -> Run {
     let (plan, mut rng) = fills::draw_always(seed);
+    run_cluster(plan, detail, &mut rng)
+}
+
+/// Runs one cluster whose clients mostly make atomic writes.
+pub fn run_atomic(seed: u64, detail: Detail) -> Run {
+    let (plan, mut rng) = atomics::draw_always(seed);
     run_cluster(plan, detail, &mut rng)
 }
 
@@ -236,18 +244,20 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let progress =
-        demand_progress(world, &mut workload, rng).and_then(|()| match (plan.theme, contests, upgrade) {
-            (_, Some(contests), _) => contests.judge(world),
-            (_, _, Some(upgrade)) => {
-                upgrade.finish(world).and_then(|()| demand_progress(world, &mut workload, rng))
-            }
-            // An epilogue may expire records, of which a feed says nothing.
-            (Theme::Faults, ..) if world.node_count() >= 3 && !plan.has_mirror => {
-                epilogue(plan, world, &mut workload, rng)
-            }
-            _ => Ok(()),
-        });
+    let has_bank = plan.mix.has_bank() && world.roster().format() >= Format::V10;
+    let progress = if has_bank { atomics::demand_whole_partitions(world) } else { Ok(()) };
+    let progress = progress.and_then(|()| demand_progress(world, &mut workload, rng));
+    let progress = progress.and_then(|()| match (plan.theme, contests, upgrade) {
+        (_, Some(contests), _) => contests.judge(world),
+        (_, _, Some(upgrade)) => {
+            upgrade.finish(world).and_then(|()| demand_progress(world, &mut workload, rng))
+        }
+        // An epilogue may expire records, of which a feed says nothing.
+        (Theme::Faults, ..) if world.node_count() >= 3 && !plan.has_mirror => {
+            epilogue(plan, world, &mut workload, rng)
+        }
+        _ => Ok(()),
+    });
     let progress =
         progress.and_then(|()| mirror.iter_mut().try_for_each(|mirror| mirror.judge(world).map(drop)));
     let progress = progress.and_then(|()| tracker.map_or(Ok(()), |tracker| tracker.judge(world)));

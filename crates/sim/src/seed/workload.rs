@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_census::Census;
-use rightlink_history::Contender;
+use rightlink_history::{Contender, Teller};
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
 use rightlink_protocol::roster::is_roster_group;
@@ -40,6 +40,8 @@ enum Kind {
     /// A lookup or a write that deals in revisions.
     Conditional,
     Fill,
+    /// An atomic write of some accounts, or a read of them.
+    Bank,
 }
 
 #[derive(Clone, Debug)]
@@ -82,6 +84,15 @@ impl Mix {
         self
     }
 
+    pub(super) fn with_bank(mut self) -> Mix {
+        self.kinds.extend(vec![Kind::Bank; 2 * self.kinds.len()]);
+        self
+    }
+
+    pub(super) fn has_bank(&self) -> bool {
+        self.kinds.iter().any(|kind| matches!(kind, Kind::Bank))
+    }
+
     pub(super) fn without_clears(mut self) -> Mix {
         self.kinds.retain(|kind| !matches!(kind, Kind::Clear));
         self
@@ -121,6 +132,7 @@ pub struct Workload {
     edges: Vec<u32>,
     puts: u64,
     contender: Contender,
+    teller: Teller,
     in_flight: Vec<(ClientNo, Ticket)>,
     move_at: Time,
 }
@@ -139,6 +151,7 @@ impl Workload {
             clients,
             puts: 0,
             contender: Contender::default(),
+            teller: Teller::default(),
             in_flight: Vec::new(),
             move_at: Time::ZERO,
         }
@@ -198,6 +211,7 @@ impl Workload {
             match world.take_ended(ticket) {
                 None => self.in_flight.push((client, ticket)),
                 Some(ended) => {
+                    ended.result.iter().for_each(|outcome| self.teller.note(&ended.op, outcome));
                     if let (Some(key), Ok(outcome)) = (ended.op.key(), &ended.result) {
                         self.contender.note(key, outcome);
                     }
@@ -292,6 +306,10 @@ impl Workload {
             Kind::Delete => Op::Write { id: None, write: Write::Delete { key } },
             Kind::Get => Op::Get { key },
             Kind::Fill => self.fill(),
+            Kind::Bank => {
+                self.puts += 1;
+                self.teller.draw(0, &self.puts.to_string(), &mut self.rng)
+            }
             Kind::Conditional => {
                 let value = self.new_value();
                 self.contender.draw(key, value, &mut self.rng)
@@ -381,9 +399,10 @@ impl Workload {
             &groups[..if self.rng.u8(..4) == 0 { groups.len().min(2) } else { groups.len() }],
             &mut self.rng,
         );
+        let is_of_bank = self.mix.has_bank() && self.rng.u8(..4) > 0;
         let wish = Move {
             level,
-            key: self.any_key()[..].into(),
+            key: if is_of_bank { Teller::any_key(0, &mut self.rng) } else { self.any_key() }[..].into(),
             neighbours: pick(&[0, 0, 1, 4], &mut self.rng),
             to,
         };

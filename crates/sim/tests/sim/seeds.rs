@@ -89,6 +89,31 @@ fn a_fill_overwrites_nothing_through_faults_moves_losses_and_the_upgrade() {
     assert_runs_pass("FILL_SEEDS", seed::run_filled);
 }
 
+/// The same with `ATOMIC_SEEDS`.
+#[test]
+fn atomic_writes_are_made_whole_through_faults_moves_drains_losses_and_the_upgrade() {
+    assert_runs_pass("ATOMIC_SEEDS", seed::run_atomic);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn an_atomic_write_with_a_planted_bug_is_caught_by_some_seed() {
+    use rightlink_protocol::planted::Bug;
+    for bug in [
+        Bug::ConditionIgnoresAtomic,
+        Bug::AtomicJudgesOneStep,
+        Bug::AtomicStopsAtLeafEnd,
+        Bug::AtomicTakesManyRevisions,
+        Bug::FeedShowsPartOfAtomic,
+        Bug::HandoffDividesPartition,
+    ] {
+        let is_caught =
+            |&seed: &u64| bug.plant_during(|| seed::run_atomic(seed, Detail::Nothing)).verdict.is_err();
+        let first = (0..60).find(is_caught).unwrap_or_else(|| panic!("no seed catches {bug:?}"));
+        println!("{bug:?}: seed {first}");
+    }
+}
+
 /// The same with `SHARD_SEEDS`.
 #[test]
 fn nodes_of_several_shards_keep_every_promise_through_faults_drains_losses_and_the_upgrade() {

@@ -25,6 +25,7 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
         }
         Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
         Op::Write { write: Write::Fill(fill), .. } => ProtoOp::Fill(fill.rows().packed().clone()),
+        Op::Write { write: Write::Atomic(atomic), .. } => ProtoOp::Atomic((*atomic).into()),
         Op::Write { write: Write::Conditional(write), id } => {
             let condition = Some(match write.condition {
                 None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
@@ -47,7 +48,7 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
     }
 }
 
-/// Returns `None` for a condition that is missing, as one of a later release would seem to be, and for rows that are malformed.
+/// Returns `None` for a condition that is missing, as one of a later release would seem to be, and for rows or steps that are malformed.
 pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bool) -> Option<Op> {
     let conditional = |key, value, condition| Op::Write {
         id,
@@ -76,6 +77,7 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
             Op::Write { id, write: Write::PutIfAbsent { key, value } }
         }
         ProtoOp::Fill(rows) => Op::Write { id, write: Write::Fill(Fill::new(rows.try_into().ok()?)) },
+        ProtoOp::Atomic(steps) => Op::Write { id, write: Write::Atomic(Box::new(steps.try_into().ok()?)) },
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
@@ -94,7 +96,8 @@ pub(super) fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
     match outcome {
         Outcome::Written => ProtoOutcome::Written(proto::Written::default()),
         Outcome::Revised(revision) => ProtoOutcome::Written(proto::Written { revision: revision.0 }),
-        Outcome::Kept => ProtoOutcome::Kept(proto::Kept {}),
+        Outcome::Kept => ProtoOutcome::Kept(proto::Kept { step: None }),
+        Outcome::Unmet(step) => ProtoOutcome::Kept(proto::Kept { step: Some(step.into()) }),
         Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor }),
         Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value, revision: 0 }),
         Outcome::Found { value, revision } => {
@@ -117,7 +120,9 @@ pub(super) fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireE
     Ok(match outcome {
         ProtoOutcome::Written(proto::Written { revision: 0 }) => Outcome::Written,
         ProtoOutcome::Written(proto::Written { revision }) => Outcome::Revised(Revision(revision)),
-        ProtoOutcome::Kept(_) => Outcome::Kept,
+        ProtoOutcome::Kept(proto::Kept { step }) => {
+            step.and_then(|step| step.try_into().ok()).map_or(Outcome::Kept, Outcome::Unmet)
+        }
         ProtoOutcome::Cleared(proto::Cleared { cursor }) => Outcome::Cleared { cursor },
         ProtoOutcome::Value(proto::Value { value: Some(value), revision: revision @ 1.. }) => {
             Outcome::Found { value, revision: Revision(revision) }

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use rightlink_tree::{Fences, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 
-use super::{Fill, Op, Scan, Write};
+use super::{Atomic, Fill, Op, Scan, Write};
 use crate::FORMAT;
 
 /// See the [module](self). It has no default, so that an operation must decide each field.
@@ -39,6 +39,7 @@ pub enum Keys<'a> {
         reverse: bool,
     },
     Rows(&'a Fill),
+    Steps(&'a Atomic),
     /// They may be anywhere, and are not known beforehand.
     Any,
 }
@@ -100,6 +101,7 @@ impl<'a> Keys<'a> {
             }
             Keys::Range { to, reverse: true, .. } => Some(Point::below(to.map(|to| &to[..]))),
             Keys::Rows(fill) => Some(Point::At(fill.first_key())),
+            Keys::Steps(atomic) => Some(Point::At(atomic.first_key())),
             Keys::None | Keys::Any => None,
         }
     }
@@ -110,6 +112,7 @@ impl<'a> Keys<'a> {
             Keys::One(key) => Some(Fences::new(key, Some(&Key::after(key)))),
             Keys::Range { from, to, .. } => Some(Fences::new(from, to.map(|to| &to[..]))),
             Keys::Rows(fill) => Some(fill.range()),
+            Keys::Steps(atomic) => Some(atomic.range()),
             Keys::None | Keys::Near(_) | Keys::Any => None,
         }
     }
@@ -131,6 +134,7 @@ impl<'a> Keys<'a> {
                 to.into_iter().chain([from]).try_for_each(|bound| fits("bound", bound, MAX_KEY_BYTES + 1))
             }
             Keys::Rows(fill) => fill.validate(),
+            Keys::Steps(atomic) => atomic.validate(),
             Keys::None | Keys::Any => Ok(()),
         }
     }

@@ -4,6 +4,7 @@
 //! wildcard. `docs/design/adding-an-operation.md` says how to add one.
 
 mod admin;
+mod atomic;
 mod changes;
 mod clear;
 mod conditional;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fact, Revision};
 use serde::{Deserialize, Serialize};
 
+pub use self::atomic::*;
 pub use self::changes::*;
 pub use self::conditional::*;
 pub use self::declaration::*;
@@ -88,6 +90,7 @@ pub enum Write {
     Conditional(Conditional),
     /// It is how a bulk load is made.
     Fill(Fill),
+    Atomic(Box<Atomic>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +123,9 @@ pub enum Outcome {
     Changes(Box<ChangePage>),
     Summary(Box<SummaryPage>),
     Whereabouts(Box<Whereabouts>),
+    /// The condition of this step of an [`Atomic`] write did not hold, so the write changed nothing and never will. A retry whose
+    /// group has forgotten the step is answered with `Kept`.
+    Unmet(u16),
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -207,6 +213,7 @@ impl Write {
             Write::Reserve { key } => reserve::declaration(key),
             Write::Conditional(write) => write.declaration(),
             Write::Fill(fill) => fill.declaration(),
+            Write::Atomic(atomic) => atomic.declaration(),
         }
     }
 
@@ -218,10 +225,11 @@ impl Write {
             Write::Delete { key } | Write::Reserve { key } | Write::Clear { from: key, .. } => key,
             Write::Conditional(write) => &write.key,
             Write::Fill(fill) => fill.first_key(),
+            Write::Atomic(atomic) => atomic.first_key(),
         }
     }
 
-    /// The value that the write may store. That of a fill is all its rows.
+    /// The value that the write may store. That of a fill is all its rows, and that of an atomic write all its steps.
     #[inline]
     pub fn value(&self) -> Option<&Bytes> {
         match self {
@@ -229,6 +237,7 @@ impl Write {
             Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
             Write::Conditional(write) => write.value.as_ref(),
             Write::Fill(fill) => Some(fill.rows().packed()),
+            Write::Atomic(atomic) => Some(atomic.packed()),
         }
     }
 
@@ -239,7 +248,28 @@ impl Write {
             Write::PutIfAbsent { .. } | Write::Fill(_) => Some(Condition::Absent),
             Write::Conditional(write) => write.condition,
             Write::Put { .. } | Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
+            // Its steps have their own.
+            Write::Atomic(_) => None,
         }
+    }
+
+    /// Whether the write is made only if it finds certain records.
+    #[inline]
+    pub fn is_conditional(&self) -> bool {
+        self.condition().is_some() || matches!(self, Write::Atomic(atomic) if atomic.has_condition())
+    }
+
+    /// Returns what it does to each key that it names. A write of a range has no steps.
+    pub fn steps(&self) -> impl Iterator<Item = Step<&[u8]>> {
+        let (one, packed) = match self {
+            Write::Put { .. } | Write::PutIfAbsent { .. } | Write::Delete { .. } | Write::Conditional(_) => {
+                let action = self.value().map_or(Action::Delete, |value| Action::Put(&value[..]));
+                (Some(Step { key: &self.key()[..], action, condition: self.condition() }), &[][..])
+            }
+            Write::Atomic(atomic) => (None, &atomic.packed()[..]),
+            Write::Clear { .. } | Write::Reserve { .. } | Write::Fill(_) => (None, &[][..]),
+        };
+        one.into_iter().chain(Step::all_in(packed))
     }
 
     /// Whether the write asks for its revision.
@@ -247,6 +277,7 @@ impl Write {
     pub fn wants_revision(&self) -> bool {
         match self {
             Write::Conditional(write) => write.wants_revision,
+            Write::Atomic(_) => true,
             Write::Put { .. }
             | Write::PutIfAbsent { .. }
             | Write::Delete { .. }
@@ -279,6 +310,7 @@ impl Outcome {
             | Outcome::Failed(_)
             | Outcome::Pong
             | Outcome::Kept
+            | Outcome::Unmet(_)
             | Outcome::Revised(_) => 0,
         }
     }
@@ -300,6 +332,7 @@ impl Outcome {
             | Outcome::Failed(_)
             | Outcome::Pong
             | Outcome::Kept
+            | Outcome::Unmet(_)
             | Outcome::Revised(_) => false,
         }
     }

@@ -105,6 +105,7 @@ fn may_reach_in(keys: Keys<'_>) -> bool {
         Keys::One(key) => is_reserved(key),
         Keys::Range { to, .. } => to.is_none_or(|to| to > RESERVED_START),
         Keys::Rows(fill) => !ordinary_keys().encloses(&fill.range()),
+        Keys::Steps(atomic) => may_reach_in(Keys::One(atomic.first_key())),
         Keys::Any => true,
         Keys::None | Keys::Near(_) => false,
     }

@@ -190,6 +190,7 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
         match put.declaration().keys {
             Keys::One(key) => keys.push(&key[..]),
             Keys::Rows(fill) => keys.extend(fill.rows().iter().map(|(key, _)| key)),
+            Keys::Steps(atomic) => keys.extend(atomic.keys()),
             Keys::None | Keys::Near(_) | Keys::Range { .. } | Keys::Any => return None,
         }
     }

@@ -79,7 +79,7 @@ fn hash(parts: &impl Serialize) -> WriteDigest {
 pub fn whole_key<'a>(effect: &'a WriteEffect<'_>) -> Cow<'a, [u8]> {
     match (effect, effect.target()) {
         (_, Target::Key(key)) => key.into(),
-        (WriteEffect::Fill { .. }, Target::Range(keys)) => keys.low[..].into(),
+        (WriteEffect::Fill { .. } | WriteEffect::Atomic { .. }, Target::Range(keys)) => keys.low[..].into(),
         (_, Target::Range(keys)) => bound_as_key(&keys.low),
     }
 }

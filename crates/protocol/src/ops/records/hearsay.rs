@@ -7,7 +7,8 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{Condition, FailureKind, Op, Outcome, Page, Reason, Scan, Write, words};
+use rightlink_tree::Record;
+use rightlink_wire::{FailureKind, Op, Outcome, Page, Reason, Scan, Step, Write, words};
 
 use super::digest;
 use super::read::{Miss, Reader};
@@ -81,12 +82,8 @@ fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Re
     match (write, outcome) {
         // This says nothing of any record.
         (Write::Fill(_), Outcome::Kept) | (Write::Reserve { .. }, _) => Ok(true),
-        (_, Outcome::Kept) => Ok(match (write.condition(), reader.lookup(write.key())?) {
-            (Some(Condition::Absent), Outcome::Found { .. }) => true,
-            (Some(Condition::AddsOnly), Outcome::Found { value, .. }) => Some(&value) != write.value(),
-            (Some(Condition::Revision(wanted)), Outcome::Found { revision, .. }) => revision != wanted,
-            (condition, _) => matches!(condition, Some(Condition::Revision(_))),
-        }),
+        (_, Outcome::Kept) => write.steps().try_fold(false, |so_far, step| Ok(so_far || is_unmet(step, reader)?)),
+        (_, Outcome::Unmet(step)) => write.steps().nth((*step).into()).map_or(Ok(false), |step| is_unmet(step, reader)),
         (Write::Fill(fill), _) => fill.rows().iter().try_fold(true, |so_far, (key, value)| {
             Ok(so_far && matches!(reader.get(key)?, Outcome::Value(Some(found)) if found == value))
         }),
@@ -100,10 +97,24 @@ fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Re
             | Write::PutIfAbsent { .. }
             | Write::Delete { .. }
             | Write::Conditional(_)
-            | Write::Clear { .. },
+            | Write::Atomic(_),
             _,
-        ) => Ok(reader.get(write.key())? == Outcome::Value(write.value().cloned())),
+        ) => write.steps().filter_map(Step::change).try_fold(true, |so_far, change| {
+            Ok(so_far && matches!(reader.get(change.key)?, Outcome::Value(found) if found.as_deref() == change.value))
+        }),
+        (Write::Clear { from, .. }, _) => Ok(reader.get(from)? == Outcome::Value(None)),
     }
+}
+
+fn is_unmet(step: Step<&[u8]>, reader: &mut Reader<'_>) -> Result<bool, Miss> {
+    let found = reader.lookup(step.key)?;
+    let record = match &found {
+        Outcome::Found { value, revision } => {
+            Some(Record { key: step.key, value: Some(value), revision: *revision })
+        }
+        _ => None,
+    };
+    Ok(step.condition.is_some_and(|condition| !condition.holds(record, step.value())))
 }
 
 fn is_vacant(mut scan: Scan, reader: &mut Reader<'_>) -> Result<bool, Miss> {

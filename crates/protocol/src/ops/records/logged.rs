@@ -6,11 +6,11 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Record};
-use rightlink_wire::{Conditional, Explanation, FailureKind, Op, Outcome, Reason, Write, words};
+use rightlink_wire::{Conditional, Explanation, FailureKind, Op, Outcome, Reason, Step, Write, words};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
-use super::{clear, digest, fill, write};
+use super::{atomic, clear, digest, fill, write};
 use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
@@ -56,6 +56,18 @@ pub enum WriteEffect<'a> {
         #[serde(with = "serde_bytes")]
         rows: &'a [u8],
     },
+    /// Makes the packed steps of an atomic write, whose keys span the range. It needs format 10.
+    Atomic {
+        range: Box<Fences>,
+        #[serde(with = "serde_bytes")]
+        steps: &'a [u8],
+    },
+    /// A `Keep` for an atomic write, with the step whose condition does not hold. It needs format 10.
+    Unmet {
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        step: u16,
+    },
 }
 
 /// Returns what a group logs of the origin of the write in `query`.
@@ -70,8 +82,9 @@ pub fn attempt_of(query: &Query) -> Attempt {
 #[inline]
 pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
     // The author of a fill that fails only sends its rows another way.
-    let is_conditional = !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Fill { .. })
-        && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.condition().is_some());
+    let is_conditional =
+        !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Unmet { .. } | WriteEffect::Fill { .. })
+            && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.is_conditional());
     let write = LoggedWrite { attempt: attempt_of(query), effect, is_conditional, digest: None };
     if write.attempt.is_proxied() && format >= Format::V10 {
         Command::Proxied(write, is_conditional, digest::of_request(query))
@@ -127,6 +140,8 @@ impl LoggedWrite<'_> {
             WriteEffect::Clear(fences) => clear::apply(attempt, fences, at, state, limits),
             WriteEffect::ClearInPlace(step) => step.apply(attempt, at, state),
             WriteEffect::Fill { range, rows } => fill::apply(attempt, range, rows, at, state),
+            WriteEffect::Atomic { range, steps } => atomic::apply(attempt, range, steps, at, state),
+            WriteEffect::Unmet { key, step } => atomic::decline(attempt, key, *step, state),
         }
     }
 }
@@ -137,7 +152,7 @@ pub enum Target<'a> {
     Range(&'a Fences),
 }
 
-impl WriteEffect<'_> {
+impl<'a> WriteEffect<'a> {
     /// Returns what the write does if its condition holds. A step of a range delete also has [another form](ClearInPlace).
     #[inline]
     #[deny(clippy::wildcard_enum_match_arm)]
@@ -154,16 +169,38 @@ impl WriteEffect<'_> {
             Write::Reserve { key } => WriteEffect::Keep { key },
             Write::Clear { from, to } => WriteEffect::Clear(Fences::new(from, to.as_deref()).into()),
             Write::Fill(fill) => WriteEffect::Fill { range: fill.range().into(), rows: fill.rows().packed() },
+            Write::Atomic(atomic) => {
+                WriteEffect::Atomic { range: atomic.range().into(), steps: atomic.packed() }
+            }
         }
+    }
+
+    /// Returns the records and the deletions that it makes with one revision. A write of a range has none.
+    #[inline]
+    pub fn changes(&self) -> impl Iterator<Item = Record<'a>> + use<'a> {
+        let (one, steps) = match *self {
+            WriteEffect::Put { key, value } => (Some(Record::new(key, Some(value))), &[][..]),
+            WriteEffect::Delete { key } => (Some(Record::new(key, None)), &[][..]),
+            WriteEffect::Atomic { steps, .. } => (None, steps),
+            WriteEffect::Keep { .. }
+            | WriteEffect::Unmet { .. }
+            | WriteEffect::Clear(_)
+            | WriteEffect::ClearInPlace(_)
+            | WriteEffect::Fill { .. } => (None, &[][..]),
+        };
+        one.into_iter().chain(Step::all_in(steps).filter_map(Step::change))
     }
 
     #[inline]
     pub fn target(&self) -> Target<'_> {
         match self {
-            WriteEffect::Put { key, .. } | WriteEffect::Delete { key } | WriteEffect::Keep { key } => {
-                Target::Key(key)
-            }
-            WriteEffect::Clear(fences) | WriteEffect::Fill { range: fences, .. } => Target::Range(fences),
+            WriteEffect::Put { key, .. }
+            | WriteEffect::Delete { key }
+            | WriteEffect::Keep { key }
+            | WriteEffect::Unmet { key, .. } => Target::Key(key),
+            WriteEffect::Clear(fences)
+            | WriteEffect::Fill { range: fences, .. }
+            | WriteEffect::Atomic { range: fences, .. } => Target::Range(fences),
             WriteEffect::ClearInPlace(step) => Target::Range(&step.fences),
         }
     }
@@ -210,6 +247,7 @@ pub fn answer(
         Ending::Revised(revision) if attempt.wants_revision => Outcome::Revised(revision),
         Ending::Written | Ending::Revised(_) => Outcome::Written,
         Ending::Kept => Outcome::Kept,
+        Ending::Unmet(step) => Outcome::Unmet(step),
         Ending::Cleared(cursor) => {
             Outcome::Cleared { cursor: cursor.map(|key| Bytes::copy_from_slice(&key)) }
         }

@@ -1,5 +1,6 @@
 //! Clients' operations on records.
 
+pub mod atomic;
 pub mod changes;
 pub mod clear;
 pub mod clear_in_place;

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
-use rightlink_wire::{ChangePage, Changes, depot_around, depot_below};
+use rightlink_wire::{ChangePage, Changes, Step, depot_around, depot_below};
 
 use super::changes::{Room, Source};
 use super::expire::Expiry;
@@ -64,6 +64,8 @@ pub enum Coming<'a> {
     One(Record<'a>, Revision),
     /// Packed rows, which take the next revisions in their order.
     Rows(&'a [u8], Revision),
+    /// Packed steps, which all take the next revision.
+    Steps(&'a [u8], Revision),
 }
 
 impl Tail {
@@ -81,7 +83,8 @@ impl Tail {
                 WriteEffect::Delete { key } => {
                     return Some(Coming::One(Record::new(key, None), last_revision));
                 }
-                WriteEffect::Keep { .. } => true,
+                WriteEffect::Keep { .. } | WriteEffect::Unmet { .. } => true,
+                WriteEffect::Atomic { steps, .. } => return Some(Coming::Steps(steps, last_revision)),
                 WriteEffect::Fill { rows, .. } => return Some(Coming::Rows(rows, last_revision)),
                 WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => false,
             },
@@ -127,13 +130,23 @@ impl Tail {
     pub fn after_write(&mut self, coming: Coming<'_>, ledger: &GroupMeta) {
         let last_revision = ledger.last_revision();
         match coming {
-            Coming::One(_, before) | Coming::Rows(_, before) if before == last_revision => {}
+            Coming::One(_, before) | Coming::Rows(_, before) | Coming::Steps(_, before)
+                if before == last_revision => {}
             Coming::One(change, _) if change.value.is_none() && planted!(FeedIgnoresDeletes) => {}
-            Coming::One(change, _) => self.push(change, last_revision),
+            Coming::One(change, _) => self.block_for(last_revision).push(change, last_revision),
+            Coming::Steps(steps, _) => {
+                let most = if planted!(FeedShowsPartOfAtomic) { 1 } else { usize::MAX };
+                // A block has all the changes of its revisions.
+                let block = self.block_for(last_revision);
+                Step::all_in(steps)
+                    .filter_map(Step::change)
+                    .take(most)
+                    .for_each(|change| block.push(change, last_revision));
+            }
             Coming::Rows(mut rows, mut revision) => {
                 while let Some(row) = Record::unpack(rows) {
                     (rows, revision) = (&rows[row.packed_len()..], ledger.revision_after(revision));
-                    self.push(row, revision);
+                    self.block_for(revision).push(row, revision);
                 }
                 assert_eq!(revision, last_revision, "each row takes one revision");
             }
@@ -145,15 +158,12 @@ impl Tail {
         self.blocks.drain(..self.blocks.len().saturating_sub(1));
     }
 
-    fn push(&mut self, change: Record<'_>, revision: Revision) {
+    fn block_for(&mut self, revision: Revision) -> &mut Block {
         if self.blocks.back().is_some_and(Block::is_full) {
             self.blocks.drain(..self.blocks.len().saturating_sub(BLOCKS - 1));
             self.blocks.push_back(Block::new(revision));
         }
-        let block = self.blocks.back_mut().expect("there was one before the write");
-        block.buckets[depot_of(change.key) % BUCKETS].push(Slot { revision, offset: block.packed.len() });
-        block.slots += 1;
-        Record { revision, ..change }.pack_into(&mut block.packed);
+        self.blocks.back_mut().expect("there was one before the write")
     }
 
     /// Returns the page for `request`, if the group serves its first key and all that the reader lacks is here.
@@ -266,6 +276,12 @@ impl Tail {
 impl Block {
     fn new(first: Revision) -> Block {
         Block { first, packed: Vec::new(), buckets: (0..BUCKETS).map(|_| Vec::new()).collect(), slots: 0 }
+    }
+
+    fn push(&mut self, change: Record<'_>, revision: Revision) {
+        self.buckets[depot_of(change.key) % BUCKETS].push(Slot { revision, offset: self.packed.len() });
+        self.slots += 1;
+        Record { revision, ..change }.pack_into(&mut self.packed);
     }
 
     /// It leaves room for one more record, so that `packed` does not double past its share.

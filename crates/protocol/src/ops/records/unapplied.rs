@@ -5,10 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rightlink_tree::{Fences, High, Key};
+use rightlink_tree::{Fences, High, Key, Record};
 
 use super::expire::Expiry;
-use crate::ops::{Command, Offset, Proposals, Target, WriteEffect};
+use crate::base::planted::planted;
+use crate::ops::{Command, Offset, Proposals, WriteEffect};
 
 /// See the [module](self).
 #[derive(Default)]
@@ -37,12 +38,7 @@ impl Unapplied {
                     keys.iter().for_each(|key| self.freed.mark(only(key), at))
                 }
                 Command::Revert(reversion) => self.taken.mark(reversion.keys, at),
-                Command::Mend(mending) => {
-                    for change in mending.changes.iter() {
-                        if change.value.is_some() { &mut self.taken } else { &mut self.freed }
-                            .mark(only(change.key), at);
-                    }
-                }
+                Command::Mend(mending) => self.note_changes(mending.changes.iter(), at),
                 _ => {}
             }
         }
@@ -58,16 +54,22 @@ impl Unapplied {
     }
 
     fn note_effect(&mut self, effect: &WriteEffect<'_>, at: Offset) {
-        let marks = match effect {
-            WriteEffect::Put { .. } | WriteEffect::Fill { .. } => &mut self.taken,
-            WriteEffect::Delete { .. } | WriteEffect::Clear(_) | WriteEffect::ClearInPlace(_) => {
-                &mut self.freed
-            }
-            WriteEffect::Keep { .. } => return,
-        };
-        match effect.target() {
-            Target::Key(key) => marks.mark(only(key), at),
-            Target::Range(keys) => marks.mark(keys.clone(), at),
+        match effect {
+            WriteEffect::Fill { range, .. } => self.taken.mark((**range).clone(), at),
+            WriteEffect::Clear(keys) => self.freed.mark((**keys).clone(), at),
+            WriteEffect::ClearInPlace(step) => self.freed.mark(step.fences.clone(), at),
+            WriteEffect::Atomic { .. } if planted!(ConditionIgnoresAtomic) => {}
+            WriteEffect::Put { .. }
+            | WriteEffect::Delete { .. }
+            | WriteEffect::Atomic { .. }
+            | WriteEffect::Keep { .. }
+            | WriteEffect::Unmet { .. } => self.note_changes(effect.changes(), at),
+        }
+    }
+
+    fn note_changes<'a>(&mut self, changes: impl Iterator<Item = Record<'a>>, at: Offset) {
+        for change in changes {
+            if change.value.is_some() { &mut self.taken } else { &mut self.freed }.mark(only(change.key), at);
         }
     }
 }

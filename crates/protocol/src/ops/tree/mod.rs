@@ -2,6 +2,7 @@
 
 pub mod handoff;
 pub mod merge;
+pub mod partitions;
 pub mod post;
 pub mod retire;
 pub mod seal;

@@ -13,6 +13,8 @@
 //! ```
 //!
 //! A handoff that is still open towards a removed group was therefore never taken, and its giver takes it back.
+//!
+//! A group that has a [partition](super::partitions) too large to move tells the roster, which retires another in its place.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -30,7 +32,7 @@ use crate::ops::identity::recover;
 use crate::ops::index::Handed;
 use crate::ops::travel::Arrival;
 use crate::ops::{Applied, Command, Proposals};
-use crate::roster::Stage;
+use crate::roster::{Change, Stage};
 use crate::state::{GroupState, Nodes};
 use crate::{Index, Moment, Time};
 
@@ -143,7 +145,9 @@ impl Retirement {
         if !self.is_retiring || !state.ledger.handoffs.outgoing().is_empty() || env.is_held(Chore::Moves) {
             return;
         }
-        if let Some((run, since)) = self.offered.take().filter(|(run, _)| run.is_whole_in(&state.nodes)) {
+        if let Some((run, since)) =
+            self.offered.take().filter(|(run, _)| state.nodes.serves(run.level, run.fences.top()))
+        {
             if env.now - since < OFFER_PATIENCE {
                 return self.offered = Some((run, since));
             }
@@ -153,6 +157,10 @@ impl Retirement {
             return env.wake_at(self.offer_at);
         }
         let Some((run, bytes)) = first_run(&state.nodes, env.limits.run_bytes / RUN_FRACTION) else { return };
+        let Some(run) = run.of_whole_partitions(env.limits.run_bytes, &state.nodes) else {
+            self.offer_at = env.now + REPEAT;
+            return env.hand_in(Change::Stays(state.group()));
+        };
         // A run is out of service from when it is let go, so it should not have to wait for the disk then.
         let waited = env.now - *self.loading_since.get_or_insert(env.now);
         if (run.load(&mut state.nodes, env) || waited >= LOAD_PATIENCE)

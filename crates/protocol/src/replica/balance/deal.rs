@@ -10,6 +10,7 @@ use crate::Moment;
 use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::ops::tree::handoff::Giver;
+use crate::ops::tree::partitions;
 use crate::state::Nodes;
 
 const MOST_RUNS: usize = 16;
@@ -52,7 +53,10 @@ fn deal(nodes: &Nodes, env: &Env) -> Option<Vec<(Run, GroupId)>> {
     // The last run stays. If the keys only ascend, its edge is all the load, and a move would gain nothing.
     let runs = leaves.chunks_exact(leaves_a_run).map(|run| Run {
         level: Level::LEAF,
-        fences: Fences { low: run[0].low.clone(), high: run[leaves_a_run - 1].high.clone() },
+        fences: partitions::beginning_in(&Fences {
+            low: run[0].low.clone(),
+            high: run[leaves_a_run - 1].high.clone(),
+        }),
     });
-    Some(runs.zip(receivers).collect())
+    Some(runs.filter(|run| !run.fences.is_empty()).zip(receivers).collect())
 }

@@ -18,7 +18,7 @@ mod transit;
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, High, Key, Level, Point};
+use rightlink_tree::{Fences, GroupId, High, Level, Point};
 use rightlink_wire::Stamp;
 
 use self::deal::Dealer;
@@ -272,7 +272,7 @@ impl Balancer {
     /// Proposes the cuts that the offers need, and has them wait for those.
     fn begin(&mut self, Offers { state, env, made, .. }: Offers<'_>, proposals: &mut Proposals) {
         for offer in made {
-            missing_cuts(&offer.run, &state.nodes).for_each(|key| proposals.push(&Command::Cut(key.clone())));
+            offer.run.missing_cuts(&state.nodes).for_each(|key| proposals.push(&Command::Cut(key.clone())));
             self.pending.push(Pending { offer, planned_at: env.now, is_made: false });
         }
     }
@@ -284,7 +284,7 @@ impl Balancer {
         {
             // A cache that cannot hold all of it at once gets no more than half of a window to try.
             let is_due = env.now - *planned_at >= env.limits.balance_window / 2;
-            if missing_cuts(&offer.run, nodes).count() == 0 && (offer.run.load(nodes, env) || is_due) {
+            if offer.run.missing_cuts(nodes).count() == 0 && (offer.run.load(nodes, env) || is_due) {
                 *is_made = giver.offer(offer.run.clone(), offer.receiver, Some(offer.bid), nodes, env);
             }
         }
@@ -456,11 +456,4 @@ fn rest(relative_fullness: f32, env: &Env) -> Duration {
         .min(sync_time * env.roster.machines.len() as u32)
         .min(LONGEST_REST)
         .div_f32(relative_fullness.max(1.0))
-}
-
-/// Returns the bounds of `run` that are inside a node.
-fn missing_cuts<'a>(run: &'a Run, nodes: &'a Nodes) -> impl Iterator<Item = &'a Key> {
-    run.fences
-        .bounds()
-        .filter(|&key| nodes.serving(run.level, Point::At(key)).is_some_and(|node| node.fences().low != *key))
 }

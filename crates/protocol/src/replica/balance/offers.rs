@@ -93,10 +93,12 @@ impl Offers<'_> {
     }
 
     fn offer(&mut self, fences: Fences, receiver: GroupId, bid: MoveProposal, spot: Option<Fences>) {
+        let (run, nodes) = (Run { level: Level::LEAF, fences }, &self.state.nodes);
+        let Some(run) = run.of_whole_partitions(self.env.limits.run_bytes, nodes) else { return };
         self.env.load.loads.shift(self.own.group, -bid.rate, -bid.bytes);
         // A receiver on this machine adds the rate itself, when it accepts.
         self.env.load.loads.shift(receiver, 0.0, bid.bytes);
-        self.made.push(Offer { run: Run { level: Level::LEAF, fences }, receiver, bid, spot });
+        self.made.push(Offer { run, receiver, bid, spot });
     }
 
     /// Leaves room for a run to grow before it is let go.

@@ -16,6 +16,7 @@ use crate::message::leaves::Run;
 use crate::message::load::{MoveProposal, Reason};
 use crate::message::query::{Answer, Query};
 use crate::ops::tree::handoff::Giver;
+use crate::ops::tree::partitions;
 use crate::ops::{Command, Proposals};
 use crate::state::Nodes;
 use crate::{Moment, Time};
@@ -85,11 +86,12 @@ impl Scatterer {
         proposals: &mut Proposals,
         env: &mut Env,
     ) {
+        let keys = partitions::beginning_in(&keys);
         // Keys that take more than one leaf are in use already, and stay where they are.
         let is_vacant = nodes
             .serving(Level::LEAF, Point::At(&keys.low))
             .is_some_and(|leaf| leaf.fences().encloses(&keys));
-        if !is_vacant || env.is_held(Chore::Moves) {
+        if !is_vacant || keys.is_empty() || env.is_held(Chore::Moves) {
             return env.answer(query, done());
         }
         for bound in keys.bounds() {

@@ -14,7 +14,7 @@ use crate::admin::recovery::{Doubt, Doubtful, SOUND_PART_BYTES};
 use crate::base::codec;
 use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::ops::{self, Command, LoggedWrite, WriteEffect};
+use crate::ops::{self, Command, LoggedWrite};
 use crate::recovery::RecoveryReply;
 use crate::replica::{Core, Replica, apply};
 use crate::state::Node;
@@ -29,12 +29,12 @@ impl Core {
                 let Command::Logged(LoggedWrite { effect, is_conditional: true, .. }) = command else {
                     continue;
                 };
-                let (key, value) = match effect {
-                    WriteEffect::Put { key, value } => (key, Some(Bytes::copy_from_slice(value))),
-                    WriteEffect::Delete { key } => (key, None),
-                    _ => continue,
-                };
-                writes.entry(key.into()).or_default().insert(0, value);
+                for change in effect.changes() {
+                    writes
+                        .entry(change.key.into())
+                        .or_default()
+                        .insert(0, change.value.map(Bytes::copy_from_slice));
+                }
             }
         }
         writes

@@ -103,7 +103,7 @@ impl Leader {
     #[inline]
     fn take_write(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         let write = write_of(&query);
-        if write.condition().is_some() {
+        if write.is_conditional() {
             self.conditional_writes.push(query, env)
         } else if !matches!(write, Write::Clear { .. }) {
             self.proposals.push_for(query, |query| {

@@ -161,7 +161,12 @@ impl Leader {
             return Err(Stop::AwaitOverdueCommit);
         }
         let point = point.filter(|_| write.is_some_and(may_add_page));
-        let unread = point.and_then(|point| compaction::obstacle_to_write(point, &mut core.state.nodes, env));
+        let mut obstacle = |point| compaction::obstacle_to_write(point, &mut core.state.nodes, env);
+        let unread = match write {
+            // All are asked for, so that they are read side by side.
+            Some(Write::Atomic(atomic)) => atomic.keys().map(Point::At).filter_map(obstacle).last(),
+            _ => point.and_then(&mut obstacle),
+        };
         unread.map_or(Ok(()), |unread| Err(Stop::AwaitPage(unread)))
     }
 

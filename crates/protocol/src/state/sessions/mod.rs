@@ -107,6 +107,8 @@ pub enum Ending {
     Revised(Revision),
     /// It changed no record.
     Kept,
+    /// It was atomic, and changed no record because of the condition of this step.
+    Unmet(u16),
     /// It was a step of a range delete, with this cursor.
     Cleared(Option<Key>),
 }

@@ -55,7 +55,7 @@ pub struct Session {
 
 extension! {
     pub struct SessionExt for Session {
-        /// The revisions of those unsettled writes that asked for theirs.
+        /// The revisions of those unsettled writes that asked for theirs. One that ended as [`Ending::Unmet`] has its step here.
         1 => revisions: VecDeque<(u64, Revision)>,
         /// The digests of those that came through a proxy and took effect. Since format 9.
         2 => digests: VecDeque<(u64, WriteDigest)>,
@@ -124,7 +124,11 @@ impl Session {
             None => Verdict::New,
             Some(block) => Verdict::AlreadyApplied(match self.cursors.iter().find(|(of, _)| *of == number) {
                 Some((_, cursor)) => Ending::Cleared(cursor.clone()),
-                None if block.no_effect & bit != 0 => Ending::Kept,
+                None if block.no_effect & bit != 0 => self
+                    .ext
+                    .revisions
+                    .value_of(number)
+                    .map_or(Ending::Kept, |step| Ending::Unmet(step.0 as u16)),
                 None => self.ext.revisions.value_of(number).map_or(Ending::Written, Ending::Revised),
             }),
         }
@@ -158,6 +162,11 @@ impl Session {
                     self.trim();
                 }
                 Ending::Kept => _ = self.add(Block { no_effect: block.bits, ..block }),
+                Ending::Unmet(step) => {
+                    self.add(Block { no_effect: block.bits, ..block });
+                    self.ext.revisions.set(number, Revision((*step).into()));
+                    self.trim();
+                }
                 Ending::Cleared(cursor) => self.add_cursors([(number, cursor.clone())]),
             }
         }

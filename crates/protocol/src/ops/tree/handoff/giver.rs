@@ -59,7 +59,8 @@ struct PayloadStream {
 }
 
 impl Giver {
-    /// Returns whether the offer has gone out, or will once the run has been read.
+    /// Offers the [whole partitions](Run::of_whole_partitions) that go with the run. Returns whether the offer has gone out, or
+    /// will once the run has been read.
     pub fn offer(
         &mut self,
         run: Run,
@@ -68,10 +69,23 @@ impl Giver {
         nodes: &Nodes,
         env: &mut Env,
     ) -> bool {
-        if !run.fits(env.limits.run_bytes, nodes) || !env.leader_of(receiver).is_known() {
+        let run = run.of_whole_partitions(env.limits.run_bytes, nodes);
+        run.is_some_and(|run| self.offer_as_it_is(run, receiver, bid, nodes, env))
+    }
+
+    /// Does the same for a run that must make no new border within a partition, unless that partition is divided already.
+    pub(in crate::ops::tree) fn offer_as_it_is(
+        &mut self,
+        run: Run,
+        receiver: GroupId,
+        bid: Option<MoveProposal>,
+        nodes: &Nodes,
+        env: &mut Env,
+    ) -> bool {
+        if !env.leader_of(receiver).is_known() {
             return false;
         }
-        let mut offer = Offer::new(run, receiver, bid, env.now);
+        let mut offer = Offer::new(run, receiver, bid, nodes, env.now);
         // The next poll meets the same error.
         let _ = offer.read_and_send(nodes, env);
         self.offers.push(offer);
@@ -88,6 +102,11 @@ impl Giver {
         let run = Run { level: wish.level, fences: joined.expect("the key is served") };
         if !run.fits(env.limits.run_bytes, nodes) {
             Outcome::failed(FailureKind::Invalid, "those nodes are too large to move at once; name fewer")
+        } else if run.clone().of_whole_partitions(env.limits.run_bytes, nodes).is_none() {
+            Outcome::failed(
+                FailureKind::Invalid,
+                "those leaves are part of a partition that is too large to move",
+            )
         } else if wish.to == nodes.group() || self.offer(run, wish.to, None, nodes, env) {
             AdminReply::Done.into()
         } else {

@@ -24,7 +24,7 @@ mod offer;
 mod payload;
 mod receiver;
 
-use rightlink_tree::{Fact, GroupId, Level, Link, Point, Version};
+use rightlink_tree::{Fact, GroupId, Key, Level, Link, Point, Version};
 
 pub use self::damage::{empty_leaving, may_empty};
 pub use self::giver::Giver;
@@ -58,9 +58,23 @@ impl Run {
         nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
     }
 
-    /// One node may always move, however large.
-    fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
-        self.bytes_in(nodes) <= bytes || nodes.overlapping(self.level, &self.fences).count() == 1
+    /// One node may always move, however large. The leaves that have yet to be cut at the run's ends do not count.
+    pub(super) fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
+        let mut total = 0;
+        let whole =
+            nodes.overlapping(self.level, &self.fences).filter(|node| self.fences.encloses(node.fences()));
+        whole.enumerate().all(|(position, node)| {
+            total += node.bytes();
+            position == 0 || total <= bytes
+        })
+    }
+
+    /// Returns the run's bounds that are inside a node.
+    pub fn missing_cuts<'a>(&'a self, nodes: &'a Nodes) -> impl Iterator<Item = &'a Key> {
+        let is_inside = |key: &&Key| {
+            nodes.serving(self.level, Point::At(key)).is_some_and(|node| node.fences().low != **key)
+        };
+        self.fences.bounds().filter(is_inside)
     }
 
     /// Asks for the pages of those of the run's leaves that are not in memory, and says whether they are all at hand.

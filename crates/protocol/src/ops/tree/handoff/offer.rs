@@ -7,14 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
+use rightlink_tree::{GroupId, Key, Level};
 
 use super::send;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
-use crate::ops::{Command, Proposals};
+use crate::ops::{Command, Probe, Proposals};
 use crate::persist::Unread;
 use crate::state::Nodes;
 use crate::{Limits, Moment, Time};
@@ -56,6 +56,10 @@ pub struct Offer {
     receiver: GroupId,
     /// It goes only with the first message, so that the receiver counts it once.
     bid: Option<MoveProposal>,
+    /// The cuts that the run needs, until they are proposed.
+    cuts: Vec<Key>,
+    /// Shows when those have been made.
+    cutting: Option<Probe>,
     sent_at: Option<Time>,
     is_accepted: bool,
     /// `LetGo` is proposed, and not yet applied.
@@ -65,9 +69,11 @@ pub struct Offer {
 }
 
 impl Offer {
-    pub fn new(run: Run, receiver: GroupId, bid: Option<MoveProposal>, now: Time) -> Offer {
+    pub fn new(run: Run, receiver: GroupId, bid: Option<MoveProposal>, nodes: &Nodes, now: Time) -> Offer {
         let (ready_life, until) = (READY_LIFE, now + OFFER_LIFE);
         Offer {
+            cuts: run.missing_cuts(nodes).filter(|_| run.level == Level::LEAF).cloned().collect(),
+            cutting: None,
             run,
             receiver,
             bid,
@@ -127,6 +133,13 @@ impl Offer {
         }
         if self.is_letting_go {
             return self.run.is_whole_in(nodes);
+        }
+        for key in self.cuts.drain(..) {
+            proposals.push(&Command::Cut(key));
+            self.cutting = Some(proposals.probe());
+        }
+        if self.cutting.is_some_and(|cutting| !proposals.has_applied(cutting)) {
+            return true;
         }
         match self.sent_at.map(|at| env.now - at) {
             Some(_) if !self.is_accepted => return true,
