@@ -1,6 +1,6 @@
 # Bug 528: replacing the disks in turn lost the audit trail
 
-Status: fixed. [The last section](#the-third-attempt) closed what the others call open.
+Status: fixed. [The last two sections](#the-third-attempt) closed what the others call open.
 
 **Found by** an independent test of the operator's tools.
 
@@ -48,3 +48,24 @@ We first meant to keep the duty in the mark, as that of an invented group. The l
 On real processes the last release kept 213 and 361 of 3,000 acts in the two cases of `fixed/528-ready-without-the-whole-trail.py`, and this one keeps all. `entries_outlive_a_disk_that_is_replaced_as_soon_as_its_machine_has_returned` adds twelve machines and the second restart.
 
 At first we took only answers that named this start. But `49cb1986` names none to a machine with which it shares no group, so an upgraded node of twelve never became ready (`fixed/528-ready-beside-the-last-release.py`). An answer that names no start now counts, so a late one from that release still can.
+
+## Rollbacks, and the machine that returns
+
+Both gaps that the third attempt left were real. Among twelve simulated machines, two had 2,000 entries, and the disk of one was replaced as soon as all were ready.
+If the other had been rolled back, over 1,900 were lost. If it had been wiped while the first was paused or cut off, all were lost in five runs of six.
+On twelve real processes, with the first one paused, none of 1,000 acts was left in either case, and all are now.
+
+**A rollback** looks like any reboot, so every start without a mark now asks every machine. A power cut of 300 machines therefore costs the 90,000 exchanges that we had spared it, at 2 KiB each. A restart of the process costs what it did.
+
+**The new disk cannot speak for a machine that returns.** However fast it pings, an operator can probe it before the return and the other machine after. So the duty has moved: a machine that has started, been paused, or regained a leader is unready until another node has synced all its entries (`audit/hand_over.rs`).
+It uses the messages of format 9, and usually takes two round trips. The new disk passes over a machine only after two seconds of silence, or if the roster has it as missing, so that machine has noticed its own absence.
+
+| Option | Flaw |
+|---|---|
+| Stay unready until every machine has been asked | One dead machine keeps every rebooted one unready |
+| Be unready again when a silent one returns, as before | After a power cut, the last machine's return would make all the others unready at once. `status` still reports it |
+| Make readiness a lease that a partner renews | An idle cluster would send more, and every reboot would wait the lease out |
+
+If only the link between the two is cut, neither is unready, and the entries are safe once the holder's partners have them, which anti-entropy does at 32 KiB a tick. `status` reports that cut for as long as it lasts.
+
+**Tests.** `entries_outlive_a_rollback_and_then_the_disk_of_their_other_holder` and `a_machine_that_returns_is_not_ready_while_it_has_the_only_copy_of_an_entry`.

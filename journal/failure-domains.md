@@ -42,3 +42,5 @@ If every machine is short of memory, a repair still goes by the size of each one
 
 `no_host_holds_a_majority_whatever_the_zones_and_the_shards` runs 300 random layouts through joins, drains and losses. `no_step_of_a_repair_gives_a_zone_a_majority_while_a_lone_machine_has_room` looks at each step. The cases `tests/known-issues/fixed/70-*` use real nodes, with a small disk and with an upgrade.
 The tests of bug 100 demanded that a lone machine is not given every group, which contradicts this decision, and are deleted.
+
+An independent test on real nodes found no group with two replicas on one of three hosts. It lost a host of nodes with two shards and brought one node back, grew from one host to three, accepted a loss, and renamed zones that lay across hosts. With two hosts, `status` named every group.

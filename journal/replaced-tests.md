@@ -1093,6 +1093,7 @@ It lacked two costs, which we added. A flood of deletes of expired scans in one 
 
 ### As strict
 
+- `an_admin_can_vouch_for_a_bare_majority_that_has_rebooted` demanded what [let a revoked admin in](suspects.md#what-it-gains-and-costs). Its successor demands that refusal, and the same way out with each machine's own certificate.
 - The simulator's operator helps with a stash only where the roster has widened a range, and only if `status` asks. The mirror is stricter, since no page excuses every key any more.
 - `hear_of_removal_from_a_seed` repeats only a step of its setup. The two tests that put off the recount need damage or an estimate to stay unfound.
 - Bugs 63, 105, 507 and 508 each have a test of the refusal or the bound. `parcels-in-motion` checks more lookups than it did. The burst in `callers` meets both queues.

@@ -14,9 +14,22 @@ A lease on serving records would let the command wait a silent machine out, but 
 | No group has a majority among the silent machines | One of them can pass a request on as the partition ends, before the news reaches it |
 | Their ports are closed | A firewall closes ports too |
 | The operator names them as stopped | A stopped machine that restarts alone still answers `status`, and believes a revoked machine |
-| **Every listed machine has confirmed** | A cluster with a dead machine gets exit code 4 until that is drained |
+| **Every listed machine has confirmed** | A cluster with a dead machine gets exit code 4 until that is drained with `--gone` |
 
 **Proxies** are listed nowhere, but each stops five seconds after it asked for its last list. The command waits that out. Machines could note their last poll and spare a cluster without proxies the wait, at the price of another request and of state that a restart loses. We did not build that.
+
+## Machines that were drained while they were away
+
+At first a drain ended the wait, but a machine that is drained behind a partition runs on with its old list. On real processes the command exited with 0 beside a paused, drained machine.
+The roster already keeps a removed machine's address until it says farewell, so the command now asks those too, and the keepers. `drain --gone` is the operator's word in place of the farewell, and logs the same entry, so it works in format 9.
+
+| Option | Flaw |
+|---|---|
+| Running `drain` again forgets the machine | That is also how an interrupted drain is resumed |
+| A flag of `cert revoke` names the machines to skip | Every later revocation would need it again |
+| Forget the oldest beyond 256, as before | The command would exit with 0 without them. In format 10 no drain begins instead |
+
+A new machine at the same address still ends the wait, since the old one can then be neither asked nor called.
 
 ## Commands on a machine that is cut off
 

@@ -28,7 +28,7 @@ An exhaustive model of three to five machines holds (2.8 million states at five)
 - If three of five return after a power cut, a group that has all its members among them now needs `vouch`.
 - In a cluster of three, a reboot needs `vouch` while a new computer waits to be enrolled. `/readyz` fails for that time. `rule9-reboots-need-no-operator` had not waited for it.
 - A false `vouch` for a rollback, or `--trust-watermark` on one, can now hide a recovery or a revocation that a bare majority stored. It could already lose writes.
-- With TLS, a bare majority that waits for the word takes it from any admin that it does not know to be revoked. The alternative, a machine's own certificate, would have changed the usual way out of a power cut. So a revoked admin can give that false word, if a rollback meets machines that `cert revoke` did not confirm.
+- With TLS, a bare majority that waits for the word takes it only from each machine's own certificate, so `vouch` is run once for each. At first it took any admin's, to keep the usual way out of a power cut. But then an admin whose revocation the rollback had hidden could vouch for that rollback. A suspect's answer also renewed the lease by which a running machine takes commands, and no longer does.
 - A start after a reboot logs one more roster, so that its mark says that it is sound. A change takes one more round trip.
 
 ## Format 9

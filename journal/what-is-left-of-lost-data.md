@@ -12,8 +12,8 @@ Every numbered bug that lost data or answered wrongly is fixed in format 10, or 
 | Two rolled-back copies and a `vouch` can give a revision out again. The clocks used to prevent that | [revisions](bug-456-restoring-computers-clock.md) | Leap to the roster's ceiling when a group goes on by `vouch` |
 | A restore overrules the minority of a group's clocks, and a fork one slow clock. A recovery whose survivors all missed a restore needs a true clock too. The fault model should take only the case in which every clock is wrong | [merges-beside-other-features](merges-beside-other-features.md) | Go by the latest clock that the operator confirms |
 | Before `upgrade finalize`, one depot's flood of deletes can leave another's deleted, expired scans in a continued backup. The last release rationed its notes by depot | [holds](holds.md#what-is-left) | Refuse the increment in format 9 too |
-| `cert revoke` exits with 0 without asking a machine that was drained while it was cut off. A rebooted bare majority takes `vouch` from an admin whose revocation a rollback has hidden | [revocations](revocations.md), [suspects](suspects.md) | Name the removed machines that have not been told. Take that word only from a machine's own certificate |
-| The audit trail: a rollback asks only its partners, and `/readyz` can be one ping early | Bug 528's entry | Ask every machine after any start that is not proven |
+| `cert revoke` exited with 0 without asking a machine that was drained while it was cut off. A rebooted bare majority took `vouch` from an admin whose revocation a rollback had hidden | [revocations](revocations.md), [suspects](suspects.md) | Fixed, after both showed on real processes. The command names removed machines until they say farewell or `drain --gone` is run. Such a majority takes commands only from each machine's own certificate |
+| The audit trail: a rollback asked only its partners, and `/readyz` could be one ping early | [Bug 528](bug-528-disks-in-turn-lose-the-trail.md#rollbacks-and-the-machine-that-returns) | Fixed, after both lost entries in the simulator. Every start without a mark asks every machine, and one that has been away passes its entries on before it is ready |
 
 ## Cases that refuse or mislead
 

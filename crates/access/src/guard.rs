@@ -83,7 +83,7 @@ impl Guard {
         self.open_to_remedies();
     }
 
-    /// The same for a list that may be old, on a machine whose wait only an operator can end. The requests of `vouch` and
+    /// The same for a list that may be old, on a machine that was started with `--leave-cluster`. The requests of `vouch` and
     /// `fork` go by it.
     pub fn open_to_remedies(&self) {
         self.trust.for_remedies.store(true, SeqCst);
@@ -221,7 +221,9 @@ impl Pass {
     /// Whether `op` is refused because the guard's list is not sure enough for it. Only those who can end the
     /// machine's wait are served by a list that may be old.
     pub fn must_wait_with(&self, op: &Op) -> bool {
-        use AdminRequest::{CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch};
+        use AdminRequest::{
+            CancelDrain, Drain, DrainOnto, Forget, Found, Join, Recover, Roster, Set, Status, Vouch,
+        };
         let Trust { for_operators, for_remedies, for_all, for_roster_changes, .. } = &*self.trust;
         if for_roster_changes.load(SeqCst) {
             return false;
@@ -229,7 +231,7 @@ impl Pass {
         let Op::Admin(request) = op else { return !for_all.load(SeqCst) };
         let is_operator = matches!(self.identity().role, Role::Admin | Role::Machine);
         let needed = match codec::decode(request) {
-            Ok(Set(_) | Drain(_) | AdminRequest::DrainOnto { .. } | CancelDrain(_) | Join(_)) => {
+            Ok(Set(_) | Drain(_) | DrainOnto { .. } | CancelDrain(_) | Forget(_) | Join(_)) => {
                 for_roster_changes
             }
             // A member only says whether it is in the cluster that was to be founded.

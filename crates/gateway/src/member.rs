@@ -108,6 +108,11 @@ impl Member {
                 (self.status.ext.awaits_trail && !self.status.disk_full)
                     .then(|| "it is still fetching the audit trail".into())
             })
+            .or_else(|| {
+                (self.status.ext.owes_trail && !self.status.disk_full).then(|| {
+                    "it has been away, and is still passing on its entries of the audit trail".into()
+                })
+            })
     }
 }
 

@@ -240,11 +240,15 @@ fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census)
 /// Says why machines need an operator's word.
 fn reason_to_vouch(census: &Census) -> String {
     format!(
-        "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+        "{}{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
          have started without their data. If that cannot be put right, and",
-        silent_seeds(census).unwrap_or_default()
+        silent_seeds(census).unwrap_or_default(),
+        if quorum::awaiting_word(census).is_empty() { "" } else { ONE_AT_A_TIME }
     )
 }
+
+const ONE_AT_A_TIME: &str = "A bare majority that has rebooted cannot know which certificates are revoked, so with TLS \
+    vouch for each machine by itself, with its own certificate as --tls. ";
 
 /// Says that the only voter of a group may be waiting for its seeds, which no roster lists.
 fn silent_seeds(census: &Census) -> Option<&'static str> {

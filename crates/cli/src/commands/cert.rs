@@ -1,5 +1,6 @@
 //! `rightlink cert`
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,8 @@ use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::audit::Announcement;
 use rightlink_protocol::proxy::REVOCATIONS_MAX_AGE;
-use rightlink_protocol::roster::is_roster_group;
+use rightlink_protocol::roster::{Roster, is_roster_group};
+use rightlink_wire::{Address, split_shard};
 
 use super::set;
 use crate::failure::{Exit, Result};
@@ -62,7 +64,7 @@ enum Action {
     /// Shut an identity out of the whole cluster, and end its connections
     ///
     /// It exits with 0 once no machine and no proxy admits the name, which takes five seconds. Otherwise it names the machines
-    /// that may, and exits with 4.
+    /// that may, even drained ones, and exits with 4.
     Revoke {
         #[arg(value_parser = name)]
         name: String,
@@ -185,15 +187,25 @@ async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Resul
 async fn await_revocation(target: &Target, name: &str) -> Result {
     let unsure = |problem: String| Exit::Unknown.because(format!("`{name}` is revoked, but {problem}."));
     let fleet = target.fleet()?;
-    let census =
-        Census::take(&fleet).await.map_err(|error| unsure(format!("no machine confirms that: {error}")))?;
-    // Silence does not show that a machine is stopped, and nor does a closed port. It may be serving behind a firewall.
-    let nodes = Vec::from_iter(census.roster.nodes().map(|(_, entry)| entry.address.clone()));
-    let unaware = set::until_heard(&fleet, &nodes, &Setting::Revoke(name.into()), Duration::ZERO).await;
-    if !unaware.is_empty() {
-        return Err(unsure(format!("it may still be admitted by {}", output::list(&unaware))).and(
-            "All other machines refuse it. Bring those back, or stop and drain them, and run this command again.",
-        ));
+    let deadline = Instant::now() + target.timeout;
+    loop {
+        let census = Census::take(&fleet)
+            .await
+            .map_err(|error| unsure(format!("no machine confirms that: {error}")))?;
+        let (listed, removed) = unaware_of(name, &census.roster, &fleet).await;
+        if listed.is_empty() && removed.is_empty() {
+            break;
+        }
+        // The listed machines have had their time. A removed one may be about to hear of it, or to say farewell.
+        if !listed.is_empty() || Instant::now() >= deadline {
+            let all = [&listed[..], &removed[..]].concat();
+            return Err(unsure(format!("it may still be admitted by {}", output::list(&all))).and(&format!(
+                "All other machines refuse it. Bring those back, or if they are stopped for good, run \
+                 `rightlink drain {} --gone`. Then run this command again.",
+                all.join(" ")
+            )));
+        }
+        wait::pause(census.machines.len()).await;
     }
     // No machine knows all the proxies, but each stops when its list is this old. Its clock may be a little slow.
     let proxies_know_at = Instant::now() + REVOCATIONS_MAX_AGE + REVOCATIONS_MAX_AGE / 20;
@@ -203,6 +215,18 @@ async fn await_revocation(target: &Target, name: &str) -> Result {
     })?;
     tokio::time::sleep_until(proxies_know_at.into()).await;
     Ok(())
+}
+
+/// Returns the nodes that do not show `name` as revoked: those of the cluster, and those that were removed from it and may still run.
+///
+/// Silence does not show that a machine is stopped, and nor does a closed port. It may be serving behind a firewall.
+async fn unaware_of(name: &str, roster: &Roster, fleet: &Fleet) -> (Vec<Address>, Vec<Address>) {
+    let listed = Vec::from_iter(roster.nodes().map(|(_, entry)| entry.address.clone()));
+    let removed = roster.removed_without_farewell().filter(|(_, address)| split_shard(address).1 == 0);
+    let removed = Vec::from_iter(BTreeSet::from_iter(removed.map(|(_, address)| address.clone())));
+    let setting = Setting::Revoke(name.into());
+    let ask = |nodes| set::until_heard(fleet, nodes, &setting, Duration::ZERO);
+    tokio::join!(ask(&listed), ask(&removed))
 }
 
 /// Waits until a quorum has stored the revocation of `name`, so that every restart hears of it, or says why none has.

@@ -159,6 +159,8 @@ pub enum AdminRequest {
     },
     /// The names in the `revoked.txt` of a waiting machine. A cluster that it founds begins with those revoked.
     RevokedAtFounding,
+    /// The operator's word that a removed machine is gone for good. It stands in for that machine's farewell.
+    Forget(MachineId),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on

@@ -89,8 +89,10 @@ extension! {
         59 => pub holds_moves: bool,
         /// It has yet to fetch and sync the audit trail since its start, so no other machine should be replaced.
         64 => pub awaits_trail: bool,
-        /// Its disk has lost entries of the audit trail, and these machines were silent when it asked for them.
+        /// Its disk may have lost entries of the audit trail, and these machines were silent when it asked for them.
         65 => pub trail_passed_over: Vec<MachineId>,
+        /// It has been away, and no other node has confirmed since that it has all this machine's entries of the audit trail.
+        66 => pub owes_trail: bool,
     }
 }
 

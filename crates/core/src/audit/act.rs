@@ -74,11 +74,13 @@ impl Act {
     pub fn of(request: &AdminRequest, me: MachineId, roster: &Roster) -> Option<Act> {
         use AdminRequest::*;
         let address = |machine: MachineId| {
-            roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+            let known = roster.address_of(machine).or_else(|| roster.untold.get(&machine));
+            known.cloned().unwrap_or_else(|| machine.to_string().into())
         };
         Some(match request {
             Set(setting) => Act::Set(setting.clone()),
             &Drain(machine) | &DrainOnto { machine, .. } => Act::Drain(address(machine)),
+            &Forget(machine) => Act::Drain(format!("{} --gone", address(machine)).into()),
             &CancelDrain(machine) => Act::CancelDrain(address(machine)),
             Vouch | VouchForRoster => Act::Vouch(address(me)),
             EmptyLeaving { group, keys } => Act::GiveUp(*group, keys.clone()),

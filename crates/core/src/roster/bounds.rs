@@ -29,6 +29,7 @@ impl Change {
             | Change::Drain(_)
             | Change::DrainOnto { .. }
             | Change::CancelDrain(_)
+            | Change::Told(_)
             | Change::BeginRecovery(_)
             | Change::ConcludeRecovery(_)
             | Change::NoteSalvage(..)
@@ -45,7 +46,6 @@ impl Change {
             | Change::Abandon(_)
             | Change::Retired(..)
             | Change::Stays(_)
-            | Change::Told(_)
             | Change::Keeps(..)
             | Change::Incarnations(_)
             | Change::Vouched(..)

@@ -60,7 +60,7 @@ pub enum Change {
     Abandon(GroupId),
     /// From the group's leader: it holds nothing, and will take nothing again.
     Retired(GroupId, Ending),
-    /// From a neighbour of a removed machine, which has said farewell.
+    /// From a neighbour of a removed machine, which has said farewell. Or from an operator, who says that it is gone for good.
     Told(MachineId),
     /// From an operator, who gives up groups that have lost their majority.
     BeginRecovery(Loss),

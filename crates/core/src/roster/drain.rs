@@ -7,14 +7,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{node_address, split_shard};
+use rightlink_wire::{Address, node_address, split_shard};
 
 use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
-use crate::MachineId;
+use crate::{Format, MachineId};
 
 const DEPARTED_KEPT: usize = 8;
-/// A machine that never runs again never says farewell, so the oldest must be given up at some point.
+/// A machine that never runs again never says farewell. No drain begins while the roster has so many nodes of that kind, since
+/// `cert revoke` must be able to name them all. Format 9 forgets the oldest instead.
 const UNTOLD_KEPT: usize = 256;
+const UNTOLD_NAMED: usize = 16;
 
 pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
     let kept_at = roster.keepers().get(&machine).cloned();
@@ -31,6 +33,14 @@ pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
         return Err(format!(
             "without {}, only {left} machines could hold the {REPLICAS} copies",
             entry.node()
+        ));
+    }
+    let untold = || roster.untold.values().filter(|address| split_shard(address).1 == 0);
+    if roster.format() >= Format::V10 && untold().count() >= UNTOLD_KEPT {
+        let oldest = Vec::from_iter(untold().take(UNTOLD_NAMED).map(|address| &**address)).join(" ");
+        return Err(format!(
+            "too many drained machines have never heard that they were removed. If the oldest are gone for good, \
+             first run `rightlink drain {oldest} --gone`"
         ));
     }
     mark_node(roster, machine, true);
@@ -119,7 +129,41 @@ pub fn remove_vacant(roster: &mut Roster) {
         !is_vacant
     });
     roster.departed.drain(..roster.departed.len().saturating_sub(DEPARTED_KEPT));
-    while roster.untold.len() > UNTOLD_KEPT {
-        roster.untold.pop_first();
+    let (mut excess, keeps_nodes) =
+        (roster.untold.len().saturating_sub(UNTOLD_KEPT), roster.format() >= Format::V10);
+    roster.untold.retain(|_, address| {
+        let is_dropped = excess > 0 && !(keeps_nodes && split_shard(address).1 == 0);
+        excess -= usize::from(is_dropped);
+        !is_dropped
+    });
+}
+
+impl Roster {
+    /// Returns the shards that were removed from the cluster and may still run, since they have not said farewell.
+    pub fn removed_without_farewell(&self) -> impl Iterator<Item = (MachineId, &Address)> {
+        self.untold.iter().chain(self.keepers()).map(|(&machine, address)| (machine, address))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::roster::Applicant;
+    use crate::{ClusterId, Start};
+
+    #[test]
+    fn no_node_is_forgotten_that_has_not_said_farewell() {
+        let applicant =
+            |n| Applicant { address: format!("m{n}:1").into(), zone: String::new(), start: Start(n) };
+        let mut roster =
+            Roster::found(ClusterId(1), Default::default(), &Vec::from_iter((1..=6).map(applicant)));
+        roster
+            .untold
+            .extend((101..100 + UNTOLD_KEPT as u32).map(|n| (MachineId(n), format!("m{n}:1").into())));
+        let mut roster = roster.after_draining([5, 6].map(MachineId));
+        assert_eq!((roster.machines.len(), roster.untold.len()), (4, UNTOLD_KEPT + 1));
+        assert!(begin(&mut roster, MachineId(4)).unwrap_err().contains("drain m5:1 m6:1 m101:1"));
+        roster.untold.retain(|machine, _| machine.0 > 100);
+        begin(&mut roster, MachineId(4)).unwrap();
     }
 }

@@ -33,7 +33,7 @@ pub struct Recovery {
     pub pages: Pages,
     pub receipts: HeldReceipts,
     pub audit: AuditTrail,
-    /// The disk has lost data, or neither a mark nor a watermark says that it has not.
+    /// The disk has lost data, or no mark says that it has not. A watermark may have gone back with it.
     pub is_behind: bool,
 }
 
@@ -243,6 +243,7 @@ impl Recovery {
     /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, the disk
     /// may be an old copy.
     fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, whole: bool) {
+        let has_mark = mark.is_some();
         // A watermark may have been restored with the disk, so it is never proof by itself.
         let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_watermarked)).collect();
         for (&group, replica) in &mut self.replicas {
@@ -272,7 +273,7 @@ impl Recovery {
             replica.proven = !replica.forgetful && replica.inherits;
         }
         let fits = |mark: &Mark| self.lineage.holds(mark.start, mark.synced);
-        self.is_behind = !whole || marks.is_empty() || !marks.iter().all(fits);
+        self.is_behind = !whole || !has_mark || !marks.iter().all(fits);
         self.log.succeed(marks);
     }
 }

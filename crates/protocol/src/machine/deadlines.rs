@@ -79,6 +79,7 @@ impl Machine {
     /// was read after the gap.
     pub fn handle_gap(&mut self, now: Time, length: Duration) {
         self.env.clock.handle_gap(length);
+        self.audit_spread.hand_over.begin_again();
         self.env.peer_clocks.handle_gap(self.env.clock.latest_time(now));
     }
 

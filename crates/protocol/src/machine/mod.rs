@@ -501,7 +501,7 @@ impl Machine {
         LivenessReports::tick(env);
         Alarms::tick(env);
         Witness::tick(env);
-        self.audit_spread.tick(env);
+        self.audit_spread.tick(self.replicas.count_leaderless(env), env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());

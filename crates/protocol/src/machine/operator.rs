@@ -216,6 +216,7 @@ impl Machine {
             AdminRequest::Announce { .. } => done,
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::DrainOnto { machine, staying } => change(Change::DrainOnto { machine, staying }),
+            AdminRequest::Forget(machine) => change(Change::Told(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
             AdminRequest::Status => {
                 let status = self.status();
@@ -365,6 +366,10 @@ impl Machine {
                 is_suspect: self.is_suspect_elector(),
                 trail_passed_over: self.audit_spread.passed_over().to_vec(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env),
+                owes_trail: self
+                    .audit_spread
+                    .hand_over
+                    .is_owed(self.replicas.count_leaderless(&self.env), &self.env),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },

@@ -140,6 +140,12 @@ impl Replicas {
             && self.active().all(|replica| replica.outlook(env) == LeaderStatus::NoMajority)
     }
 
+    /// Counts the replicas that neither lead nor hear a leader.
+    pub fn count_leaderless(&self, env: &Env) -> usize {
+        let is_led = |outlook| matches!(outlook, LeaderStatus::Leading | LeaderStatus::Following(_));
+        self.active().filter(|replica| !is_led(replica.outlook(env))).count()
+    }
+
     /// Whether the roster is up to date, and enough sound members of each group have answered to rebuild its replica here.
     pub fn are_held_elsewhere(&self, env: &Env) -> bool {
         let is_roster_known =

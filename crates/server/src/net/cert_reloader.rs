@@ -97,7 +97,7 @@ impl Revocations {
             self.guard.open();
         } else if is_overdue && machine.has_compared_rosters() {
             self.guard.open_unconfirmed();
-        } else if is_overdue && machine.awaits_operator() {
+        } else if is_overdue && machine.obeys_fork() {
             self.guard.open_to_remedies();
         } else if is_overdue {
             self.guard.open_to_operators();

@@ -7,7 +7,7 @@ use rightlink_protocol::audit::{Act, Announcement, without_repeats};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Format, Limits, MachineId};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Finalizer, Injury, Party, Setup, World};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, SessionId, Write, WriteId};
 
@@ -150,6 +150,69 @@ fn entries_outlive_a_disk_that_is_replaced_as_soon_as_its_machine_has_returned()
         world.settle()?;
         assert_eq!(acts(&world).len(), 300, "{emptied} of {machines}");
     }
+    Ok(())
+}
+
+/// Says whether every machine's `/readyz` would succeed.
+fn all_are_ready(world: &World) -> bool {
+    world.machines().into_iter().all(|id| {
+        world.machine(id).map(|machine| machine.status()).is_some_and(|status| {
+            !status.ext.awaits_trail
+                && !status.ext.owes_trail
+                && status.replicas.iter().all(|replica| replica.unreadiness().is_none())
+        })
+    })
+}
+
+/// Only `holder` and `loser` have some entries. The latter suffers `injury` while the former is `away`, if it is. The former's
+/// disk is replaced at the first moment at which every machine is ready. Returns how many entries are lost.
+fn entries_lost(loser: MachineId, injury: Injury, away: Option<Fault>) -> Result<usize, Violation> {
+    const ENTRIES: u64 = 300;
+    let (mut world, holder) = (serving(Setup { machines: 12, ..Setup::default() })?, MachineId(12));
+    let inject =
+        |world: &mut World, faults: &[Fault]| faults.iter().try_for_each(|f| world.inject(f.clone()));
+    let (pair, others) = world.machines().into_iter().partition(|id| [holder, loser].contains(id));
+    let [pair, others] =
+        [pair, others].map(|ids: Vec<_>| Vec::from_iter(ids.into_iter().map(Party::Machine)));
+    world.run_for(SECOND)?;
+    inject(&mut world, &[Fault::Backup(loser), Fault::Cut(pair, others)])?;
+    for command in 0..ENTRIES {
+        let act = Announcement::IssueCertificate { name: format!("gate-{command}"), role: "x".repeat(1000) };
+        let request = AdminRequest::Announce { command, act };
+        while world.ask(holder, &request)?.is_none() {}
+    }
+    inject(&mut world, &[Fault::Crash(loser, Crash::PowerCut), Fault::Injure(loser, injury)])?;
+    inject(&mut world, &[Fault::Reconnect, Fault::Restart(loser)])?;
+    if let Some(away) = away {
+        world.inject(away)?;
+        world.run_for(10 * SECOND)?;
+        world.heal();
+    }
+    assert!(world.run_until(60 * SECOND, all_are_ready)?, "some machine does not get ready");
+    inject(&mut world, &[Fault::Crash(holder, Crash::Kill), Fault::Injure(holder, Injury::Wipe)])?;
+    world.inject(Fault::Restart(holder))?;
+    world.settle()?;
+    Ok(ENTRIES as usize - acts(&world).len())
+}
+
+/// The image does not know that it has lost entries, and their other holder need not be its partner.
+#[test]
+fn entries_outlive_a_rollback_and_then_the_disk_of_their_other_holder() -> Result<(), Violation> {
+    let lost = [3, 7, 9].map(|loser| entries_lost(MachineId(loser), Injury::RestoreWithWatermark, None));
+    assert_eq!(lost.into_iter().collect::<Result<Vec<_>, _>>()?, [0; 3]);
+    Ok(())
+}
+
+/// The machine with the new disk has passed the holder over, and cannot know at once that it is back.
+#[test]
+fn a_machine_that_returns_is_not_ready_while_it_has_the_only_copy_of_an_entry() -> Result<(), Violation> {
+    let mut lost = Vec::new();
+    for away in [Fault::Pause(MachineId(12)), Fault::Isolate(MachineId(12))] {
+        for loser in [3, 7, 9] {
+            lost.push(entries_lost(MachineId(loser), Injury::Wipe, Some(away.clone()))?);
+        }
+    }
+    assert_eq!(lost, [0; 6]);
     Ok(())
 }
 

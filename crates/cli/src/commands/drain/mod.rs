@@ -3,6 +3,7 @@
 //! The cluster does the work. This command only checks, asks and watches, so it can be interrupted and run again.
 
 mod feasibility;
+mod gone;
 mod watch;
 
 use std::collections::BTreeSet;
@@ -31,6 +32,10 @@ pub struct Args {
     /// Go ahead even if the copies of a key can then no longer be in different zones, or on different hosts
     #[arg(long)]
     fewer_zones: bool,
+    /// You attest that these machines are stopped for good, and will not run on their disks again. `cert revoke` then no longer
+    /// waits for them. It also takes machines that were drained earlier
+    #[arg(long, conflicts_with = "cancel")]
+    gone: bool,
     /// Call off a drain that has not finished
     #[arg(long)]
     cancel: bool,
@@ -42,8 +47,15 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     target.require_id(&target.fleet()?).await?;
     let census = Census::take_confirmed(&target.fleet()?).await?;
+    if args.gone {
+        return gone::run(target, census, args).await;
+    }
+    drain(target, &census, &args).await
+}
+
+async fn drain(target: &Target, census: &Census, args: &Args) -> Result {
     let named =
-        args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;
+        args.machines.iter().map(|address| identify(census, address)).collect::<Result<BTreeSet<_>>>()?;
     let leaving: BTreeSet<_> = named.iter().flat_map(|&first| census.shards_of(first)).collect();
     // Only those that stay can be watched to the end. If none does, the request is to cancel, or will be refused.
     let mut up: Vec<MachineId> =
@@ -55,7 +67,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         target.fleet_of(up.into_iter().take(SEEDS).map(|machine| census.address(machine)).collect())?;
     let names = list(&args.machines);
     if args.cancel {
-        return cancel(&fleet, &census, &named).await;
+        return cancel(&fleet, census, &named).await;
     }
     if leaving.iter().all(|machine| census.keepers.contains_key(machine)) {
         ask(&fleet, named.iter().copied().map(AdminRequest::Drain)).await?;
@@ -65,12 +77,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return Ok(());
     }
     if !leaving.iter().all(|&machine| census.roster.is_draining(machine))
-        && let Some(reason) = feasibility::objection(&census, &leaving, args.fewer_zones)
+        && let Some(reason) = feasibility::objection(census, &leaving, args.fewer_zones)
     {
         return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
     }
     // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
-    let staying = feasibility::staying(&census, &leaving);
+    let staying = feasibility::staying(census, &leaving);
     let request = |&machine: &MachineId| AdminRequest::DrainOnto { machine, staying: staying.clone() };
     ask(&fleet, named.iter().map(request)).await?;
     watch(&fleet, &leaving, args.patience).await?;

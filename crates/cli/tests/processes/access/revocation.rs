@@ -30,19 +30,51 @@ fn revoke_without_the_third(cluster: &Cluster, name: &str) {
     cluster.run(&format!("cert revoke {name} --timeout 2s")).fails(4, &complaint);
 }
 
-/// The two have passed no restart check, and so have no sure list. The runbook's way out of a power cut must work all the same.
+/// One of the two may be an image from before a revocation that the other has missed. To them that looks like this power cut.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_admin_can_vouch_for_a_bare_majority_that_has_rebooted() {
+async fn a_bare_majority_that_has_rebooted_takes_a_word_only_from_its_own_certificates() {
     let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 0, Some(&issue(&cluster, "stolen", "admin")));
     cluster.run("put hello world").succeeds();
     cluster.local.kill(&[0, 1, 2]).unwrap();
     let marks = (1..=3).filter_map(|machine| rightlink_disk::mark_path(cluster.id(), MachineId(machine)));
     marks.for_each(|mark| std::fs::remove_file(mark).unwrap());
-    cluster.local.start(&[0, 1]).unwrap();
-    let command = format!("vouch {} {}", cluster.local.address(0), cluster.local.address(1));
+    cluster.local.start(&[0, 2]).unwrap();
+    let command = format!("vouch {} {}", cluster.local.address(0), cluster.local.address(2));
     until("status gives the command", || cluster.run("status").stdout.contains(&command)).await;
-    cluster.run(&command).succeeds();
+
+    let word = thief.connect().unwrap().call(&admin(&AdminRequest::Vouch)).unwrap();
+    assert_eq!(failure(&word), Some(FailureKind::Unavailable));
+    cluster.run(&command).fails(3, "its own certificate");
+    assert!(cluster.run("status").stdout.contains("its own certificate"));
+    let vouch = |node| {
+        let own = cluster.local.authority_dir().join(format!("node-{node}"));
+        cluster.run(&format!("vouch {} --tls {} --timeout 2s", cluster.local.address(node), own.display()))
+    };
+    vouch(0).fails(1, "your word stands");
+    vouch(2).succeeds();
     until("they serve", || cluster.run("get hello").stdout.trim_end() == "world").await;
+}
+
+/// The cluster cannot tell a machine that is cut off from one that is dead, so only an operator can say that it is gone.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revocation_waits_for_a_machine_that_was_drained_while_it_was_silent() {
+    let cluster = Cluster::up(5, "--secure");
+    let [first, third, fourth, fifth] = [0, 2, 3, 4].map(|node| cluster.local.address(node));
+    let run = |command: &str| cluster.run(&format!("{command} --cluster {first} --timeout 8s"));
+    issue(&cluster, "stolen", "admin");
+    assert!(cluster.local.signal(2, Signal::Pause));
+    run(&format!("drain {third}")).succeeds();
+    run("cert revoke stolen").fails(4, &format!("rightlink drain {third} --gone"));
+    // A repeated drain is no such word, and nor is one that the machine belies.
+    run(&format!("drain {third}")).fails(2, "not in the cluster");
+    run(&format!("drain {fourth} --gone")).fails(3, "answers");
+
+    cluster.local.kill(&[2]).unwrap();
+    run(&format!("drain {third} --gone")).succeeds();
+    cluster.local.kill(&[4]).unwrap();
+    run(&format!("drain {fifth} --gone")).succeeds();
+    run("cert revoke stolen").succeeds();
 }
 
 /// The other four are a quorum, but the fifth may be serving behind a partition (bug 45).

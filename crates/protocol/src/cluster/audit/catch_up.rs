@@ -4,7 +4,8 @@
 //! have the trail even if all its partners are as new as it is.
 //!
 //! A disk that has lost data may have been one of the only two with some entry, and any machine may be the other. So its node asks
-//! every machine. It is ready without those that are silent, but not from when one of them returns until it has been asked.
+//! every machine, as does any that has rebooted, since that may be a rollback. It is ready without those that stay silent, and asks
+//! them when they return. Until then they [answer for their own entries](super::hand_over).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,18 +19,26 @@ use crate::storage::LogSeq;
 use crate::{Format, MachineId, Time, codec};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A machine that has been out of touch for so long has noticed it, unless only its link to this one is cut.
+const SILENCE_TO_PASS_OVER: Duration = Duration::from_secs(2);
+/// So many of the next sources are pinged ahead of their turn, which bounds the rate at which connections are opened.
+const PINGED_AHEAD: usize = 32;
 
 /// How much of the other machines' trails this one has got since it started.
 #[derive(Default)]
 pub struct CatchUp {
-    /// For each machine that has answered, the buckets of which this one has all that it had.
-    fetched: BTreeMap<MachineId, BTreeSet<usize>>,
+    /// The sources that are left, in the order in which they are asked, and the edition of the roster that they were taken from.
+    left: Vec<MachineId>,
+    listed_in: Option<u64>,
+    /// The machines of which this one has all that they had, and for others that have answered, the buckets of which it has.
+    whole: BTreeSet<MachineId>,
+    partial: BTreeMap<MachineId, BTreeSet<usize>>,
     /// The machine whose answer is awaited, and until when.
     asked: Option<(MachineId, Time)>,
+    /// Since when all the sources that are left have been silent.
+    silent_since: Option<Time>,
     /// The batch by which all is on disk, once no source that answers is left.
     ends_with: Option<LogSeq>,
-    /// The sources that were silent by then, if the disk has lost data.
-    passed_over: Vec<MachineId>,
 }
 
 impl CatchUp {
@@ -45,12 +54,11 @@ impl CatchUp {
 
     pub fn is_pending(&self, env: &Env) -> bool {
         self.ends_with.is_none_or(|batch| batch > env.storage.log.synced())
-            || self.passed_over.iter().any(|&source| !env.peers.is_unresponsive(env.now, source))
     }
 
     /// Returns the machines that may have the only copy of an entry which this disk has lost.
     pub fn passed_over(&self) -> &[MachineId] {
-        &self.passed_over
+        if self.ends_with.is_some() { &self.left } else { &[] }
     }
 
     /// Asks the next source, or concludes. A silent source is passed over, but at least one must have answered.
@@ -58,30 +66,50 @@ impl CatchUp {
         if self.ends_with.is_some() && !env.audit.has_lost_entries {
             return;
         }
-        let is_whole = |buckets: &BTreeSet<usize>| buckets.len() == BUCKETS;
-        let mut left = if self.ends_with.is_some() { self.passed_over.clone() } else { sources(env) };
-        left.retain(|source| {
-            env.roster.machines.contains_key(source) && !self.fetched.get(source).is_some_and(is_whole)
-        });
-        left.iter().for_each(|&source| env.rely_on(source));
-        let next = left.iter().copied().find(|&source| !env.peers.is_unresponsive(env.now, source));
-        if let Some(source) = next
-            && self.asked.is_none_or(|(asked, until)| asked != source || env.now >= until)
-        {
-            self.asked = Some((source, env.now + ASK_AGAIN_AFTER));
-            ask_for_entries(source, env);
+        if self.listed_in.replace(env.roster.edition) != Some(env.roster.edition) {
+            self.left = if env.audit.has_lost_entries { all_sources(env) } else { near_sources(env) };
+            self.left.retain(|source| !self.whole.contains(source));
         }
-        let has_got_further = match self.ends_with {
-            Some(_) => left.len() < self.passed_over.len(),
-            // The roster of an old disk does not list every machine.
-            None if env.audit.has_lost_entries && env.identity.roster_check.is_pending() => false,
-            None => next.is_none() && (left.is_empty() || self.fetched.values().any(is_whole)),
-        };
-        if has_got_further {
-            self.ends_with = Some(env.audit.logged_in);
-            self.passed_over = if env.audit.has_lost_entries { left } else { Vec::new() };
-            self.fetched.retain(|source, _| self.passed_over.contains(source));
-            if self.passed_over.is_empty() {
+        match self.next_source(env) {
+            Some(source) => {
+                self.silent_since = None;
+                if self.asked.is_none_or(|(asked, until)| asked != source || env.now >= until) {
+                    self.asked = Some((source, env.now + ASK_AGAIN_AFTER));
+                    ask_for_entries(source, env);
+                }
+            }
+            None => self.conclude(env),
+        }
+    }
+
+    /// Returns the first source that is not silent. It keeps pinging those before it, except the ones that the roster knows to be away.
+    fn next_source(&self, env: &mut Env) -> Option<MachineId> {
+        let (mut next, mut ahead) = (None, 0);
+        for &source in &self.left {
+            let is_silent = env.peers.is_unresponsive(env.now, source);
+            if !is_silent || self.ends_with.is_none() || !env.roster.is_missing(source) {
+                env.rely_on(source);
+            }
+            next = next.or((!is_silent).then_some(source));
+            ahead += usize::from(!is_silent);
+            if ahead == PINGED_AHEAD {
+                break;
+            }
+        }
+        next
+    }
+
+    /// Ends the fetch if it may end, now that no source that is left answers.
+    fn conclude(&mut self, env: &mut Env) {
+        let (check, has_lost) = (&env.identity.roster_check, env.audit.has_lost_entries);
+        // The roster of an old disk does not list every machine.
+        let (knows_all, has_tried) = (!check.is_pending(), !check.is_pending() || check.lacks_proof());
+        let has_waited = env.now - *self.silent_since.get_or_insert(env.now) >= SILENCE_TO_PASS_OVER
+            || self.left.iter().all(|&source| env.roster.is_missing(source));
+        if (self.left.is_empty() || !self.whole.is_empty()) && (!has_lost || (has_tried && has_waited)) {
+            self.ends_with.get_or_insert(env.audit.logged_in);
+            if !has_lost || (knows_all && self.left.is_empty()) {
+                *self = CatchUp { ends_with: Some(env.audit.logged_in), ..CatchUp::default() };
                 note_loss(false, env);
             }
         }
@@ -89,13 +117,20 @@ impl CatchUp {
 
     /// Notes that all of an answer has been stored.
     pub fn note_answer(&mut self, from: MachineId, entries: &[AuditEntry], env: &mut Env) {
-        if (self.ends_with.is_none() || self.passed_over.contains(&from))
-            && !env.roster.share_a_node(from, env.me)
-        {
-            self.fetched.entry(from).or_default().extend(buckets_compared(entries));
-            if self.asked.take_if(|(asked, _)| *asked == from).is_some() {
-                self.advance(env);
-            }
+        let is_fetching = self.ends_with.is_none() || env.audit.has_lost_entries;
+        if !is_fetching || self.whole.contains(&from) || env.roster.share_a_node(from, env.me) {
+            return;
+        }
+        let buckets = self.partial.entry(from).or_default();
+        buckets.extend(buckets_compared(entries));
+        if buckets.len() == BUCKETS {
+            self.partial.remove(&from);
+            self.whole.insert(from);
+            self.left.retain(|&source| source != from);
+            self.ends_with = self.ends_with.map(|_| env.audit.logged_in);
+        }
+        if self.asked.take_if(|(asked, _)| *asked == from).is_some() {
+            self.advance(env);
         }
     }
 }
@@ -109,12 +144,16 @@ fn note_loss(has_lost_entries: bool, env: &mut Env) {
     }
 }
 
-/// Returns the machines to ask, all on other nodes.
-fn sources(env: &Env) -> Vec<MachineId> {
+/// Returns the machines of all other nodes. Each machine begins with those after itself, so that they do not all ask the same.
+fn all_sources(env: &Env) -> Vec<MachineId> {
+    let machines = &env.roster.machines;
+    let in_turn = machines.range(env.me..).chain(machines.range(..env.me)).map(|(&id, _)| id);
+    in_turn.filter(|&id| !env.roster.share_a_node(id, env.me)).collect()
+}
+
+/// Returns a few machines of other nodes that are not missing, if there are any.
+pub fn near_sources(env: &Env) -> Vec<MachineId> {
     let roster = &env.roster;
-    if env.audit.has_lost_entries {
-        return roster.machines.keys().copied().filter(|&id| !roster.share_a_node(id, env.me)).collect();
-    }
     let will_do = |id: &MachineId| {
         roster.machines.get(id).is_some_and(|entry| !entry.missing) && !roster.share_a_node(*id, env.me)
     };

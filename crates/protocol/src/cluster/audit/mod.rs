@@ -10,10 +10,12 @@
 //! | `fold` | chooses the entries that a full trail gives up, and sums them up |
 //! | `spread` | brings every machine's entries to all the others |
 //! | `catch_up` | fetches the trail after a start |
+//! | `hand_over` | gives another node this machine's entries after an absence |
 
 mod catch_up;
 mod fold;
 mod gate;
+mod hand_over;
 mod spread;
 mod trail;
 

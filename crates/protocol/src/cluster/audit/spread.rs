@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::catch_up::CatchUp;
+use super::hand_over::HandOver;
 use super::trail::BUCKETS;
 use super::{Gate, partners, store};
 use crate::audit::{AuditEntry, EntryId};
@@ -34,6 +35,7 @@ pub struct Spread {
     /// The offers that are to be confirmed, each once a batch is synced.
     unconfirmed: VecDeque<(LogSeq, MachineId, EntryId)>,
     catch_up: CatchUp,
+    pub hand_over: HandOver,
 }
 
 impl Spread {
@@ -55,8 +57,10 @@ impl Spread {
         self.catch_up.is_pending(env)
     }
 
-    pub fn tick(&mut self, env: &mut Env) {
+    /// So many of the machine's replicas are `leaderless`.
+    pub fn tick(&mut self, leaderless: usize, env: &mut Env) {
         self.catch_up.advance(env);
+        self.hand_over.tick(leaderless, self.catch_up.is_pending(env), env);
         let has_changed = self.digest != env.audit.digest();
         let is_due = has_changed || self.untold > 0 || (self.digest != 0 && env.now >= self.due_at);
         if !is_due {
@@ -100,10 +104,14 @@ impl Spread {
                     self.unconfirmed.pop_front();
                 }
             }
-            AuditMessage::Stored(id) => gate.handle_stored(from, id, env),
+            AuditMessage::Stored(id) => {
+                gate.handle_stored(from, id, env);
+                self.hand_over.handle_stored((from, start), id, env);
+            }
             AuditMessage::Digest(digest) if digest == env.audit.digest() => {}
             AuditMessage::Digest(_) => ask_for_entries(from, env),
             AuditMessage::Buckets(digests) => {
+                self.hand_over.handle_buckets((from, start), &digests, env);
                 let entries = self.entries_that_differ(&digests, env);
                 // It leaves out what the asker has, which a later start may lack.
                 env.peers.send_to_start(from, start, Message::Audit(AuditMessage::Entries(entries)));

@@ -42,7 +42,7 @@ pub struct AuditTrail {
     unsaved: BTreeSet<EntryId>,
     /// Every entry is on disk once this batch is.
     pub logged_in: LogSeq,
-    /// The disk has lost data, and some machine has not been [asked](super::catch_up) for its entries since.
+    /// The disk may have lost data, and some machine has not been [asked](super::catch_up) for its entries since.
     pub has_lost_entries: bool,
     last_tick: u64,
 }
@@ -66,6 +66,10 @@ impl AuditTrail {
     /// Lists the entries, oldest first.
     pub fn entries(&self) -> impl DoubleEndedIterator<Item = &AuditEntry> {
         self.entries.values()
+    }
+
+    pub fn get(&self, id: EntryId) -> Option<&AuditEntry> {
+        self.entries.get(&id)
     }
 
     /// Returns the tick of the next entry that this machine makes.

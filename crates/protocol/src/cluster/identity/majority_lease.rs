@@ -8,7 +8,6 @@ use std::time::Duration;
 use super::collectors::{Collectors, TIMEOUT};
 use crate::env::Env;
 use crate::message::quorum::Verdict;
-use crate::roster::Shortfall;
 use crate::{MachineId, Start, Time, TimeOfDay};
 
 /// Every machine asks as the cluster's clock passes a multiple of this, so that one round of a collector serves them all.
@@ -49,7 +48,8 @@ impl MajorityLease {
         }
     }
 
-    /// Renews the lease if the collector has found a majority, and has the same epoch. Suspects count, or nobody could vouch for them.
+    /// Renews the lease if the collector has found the quorum of a restart, and has the same epoch. A bare majority with a suspect
+    /// is none, since that may be a rollback which hides a revocation.
     pub fn handle_verdict(from: MachineId, verdict: &Verdict, env: &mut Env) {
         let lease = &mut env.identity.majority_lease;
         let Some(question) = lease.question.as_mut().filter(|question| question.asker == verdict.asker)
@@ -57,9 +57,7 @@ impl MajorityLease {
             return;
         };
         question.collectors.note_verdict(from, env.now);
-        if verdict.epoch == env.roster.epoch()
-            && verdict.shortfall.as_ref().is_none_or(Shortfall::has_majority)
-        {
+        if verdict.epoch == env.roster.epoch() && verdict.shortfall.is_none() {
             (lease.renewed_at, lease.question) = (Some(question.since), None);
         }
     }

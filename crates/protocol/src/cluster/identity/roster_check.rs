@@ -67,11 +67,6 @@ impl RosterCheck {
         self.is_pending && self.has_timed_out
     }
 
-    /// Whether a majority has confirmed the roster, so that an operator's word for its suspects would end the check.
-    pub fn awaits_word(&self) -> bool {
-        self.is_pending && self.shortfall.as_ref().is_some_and(Shortfall::has_majority)
-    }
-
     /// Whether the machine has only just started, so that others may not have had the time to call it.
     pub fn awaits_callers(&self) -> bool {
         !self.has_timed_out

@@ -237,11 +237,6 @@ impl Machine {
         self.env.identity.majority_lease.renewed_at
     }
 
-    /// Whether only an operator may be able to end the restart check, so that one must be heard before it has passed.
-    pub fn awaits_operator(&self) -> bool {
-        self.obeys_fork() || self.env.identity.roster_check.awaits_word()
-    }
-
     /// Whether the machine has passed its restart check. It takes no particular group to do so.
     pub fn has_compared_rosters(&self) -> bool {
         !self.env.identity.roster_check.is_pending()

@@ -44,3 +44,21 @@ fn only_a_machine_that_reaches_a_majority_hears_again_that_its_list_is_current()
     trio.run_ms(2000);
     assert!(heard_at(&trio)[2] > before[2]);
 }
+
+/// The machine that has rebooted may be an image from before a revocation which the other has missed.
+#[test]
+fn a_suspect_does_not_tell_a_machine_that_its_list_is_current_until_it_is_vouched_for() {
+    let mut trio = Trio::new();
+    let [running, rebooted, away] = trio.roles();
+    trio.machine_mut(running).confirm_roster();
+    trio.run_ms(11_000);
+    trio.hold(move |packet| packet.involves(away));
+    trio.disk(rebooted).reboot();
+    trio.restart(rebooted);
+    let before = trio.machine(running).majority_heard_at().unwrap().0;
+    trio.run_ms(12_000);
+    assert_eq!(trio.machine(running).majority_heard_at().unwrap().0, before);
+    trio.ask(rebooted, &AdminRequest::Vouch).unwrap();
+    trio.run_ms(2000);
+    assert!(trio.machine(running).majority_heard_at().unwrap().0 > before);
+}

@@ -22,7 +22,7 @@ use crate::net::old_proxy::OldProxyWatch;
 use crate::net::stream::{Input, Stream};
 
 const NEEDS_MAJORITY: &str = "It must hear that from a majority of the machines, so start more of them. If they are gone \
-    for good, `rightlink status` shows what to do. ";
+    for good, `rightlink status` shows what to do. Until then it takes `vouch` only with its own certificate as --tls. ";
 const LACKS_MAJORITY: &str = "this machine has not heard from a majority of the machines for a minute, so it cannot know which \
     certificates are revoked. Bring more of them back, or give the command this machine's own certificate as --tls. Nothing was changed.";
 /// After so many, the other connections have their turn.

@@ -1,0 +1,51 @@
+//! `rightlink drain --gone`
+//!
+//! A machine that was drained while it was silent may only be cut off, so the roster remembers it until it says farewell. This is
+//! the operator's word in place of that.
+
+use std::collections::BTreeSet;
+
+use rightlink_census::Census;
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_wire::{Address, node_address};
+
+use super::{Args, ask, drain, identify};
+use crate::failure::{Exit, Result};
+use crate::output::{list, note};
+use crate::target::Target;
+
+pub async fn run(target: &Target, mut census: Census, args: Args) -> Result {
+    let (fleet, addresses) = (target.fleet()?, args.machines.clone());
+    let (listed, removed): (Vec<_>, Vec<_>) =
+        addresses.iter().cloned().partition(|address| census.roster.machine_at(address).is_some());
+    for address in removed.iter().filter(|address| forgettable(&census, address).next().is_none()) {
+        identify(&census, address)?;
+    }
+    for (address, reply) in addresses.iter().zip(fleet.probe_all(&addresses, &AdminRequest::Roster).await) {
+        if matches!(reply, Ok(AdminReply::Roster(roster)) if roster.cluster == census.roster.cluster) {
+            return Err(Exit::Refused.because(format!(
+                "{address} answers, so it is not gone. Nothing was changed. Stop it, or leave out --gone."
+            )));
+        }
+    }
+    if !listed.is_empty() {
+        drain(target, &census, &Args { machines: listed, ..args }).await?;
+        let unseen = |error| Exit::Unknown.because(format!("the drain has finished, but then: {error}"));
+        census = Census::take(&fleet).await.map_err(unseen)?;
+    }
+    let shards = BTreeSet::from_iter(addresses.iter().flat_map(|address| forgettable(&census, address)));
+    let up = census.up().map(|status| census.address(status.machine));
+    ask(&target.fleet_of(up.collect())?, shards.into_iter().map(AdminRequest::Forget)).await?;
+    note(format!(
+        "Forgot {}. Erase any disk that is left, since nothing checks on it now.",
+        list(&addresses)
+    ));
+    Ok(())
+}
+
+/// Returns the removed shards of the node at `address` that the roster still remembers.
+fn forgettable(census: &Census, address: &Address) -> impl Iterator<Item = MachineId> {
+    let removed = census.roster.removed_without_farewell();
+    removed.filter(move |(_, shard)| node_address(shard) == &**address).map(|(machine, _)| machine)
+}
