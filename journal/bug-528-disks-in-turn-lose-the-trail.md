@@ -69,3 +69,4 @@ It uses the messages of format 9, and usually takes two round trips. The new dis
 If only the link between the two is cut, neither is unready, and the entries are safe once the holder's partners have them, which anti-entropy does at 32 KiB a tick. `status` reports that cut for as long as it lasts.
 
 **Tests.** `entries_outlive_a_rollback_and_then_the_disk_of_their_other_holder` and `a_machine_that_returns_is_not_ready_while_it_has_the_only_copy_of_an_entry`.
+The first passes with either half of the fix, since its holder has been cut off. So `a_machine_that_has_rebooted_owes_every_other_a_question_and_one_that_has_restarted_does_not` checks the asking by itself.

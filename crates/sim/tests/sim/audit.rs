@@ -203,6 +203,28 @@ fn entries_outlive_a_rollback_and_then_the_disk_of_their_other_holder() -> Resul
     Ok(())
 }
 
+/// A holder that has not been away passes nothing on, so it must be asked.
+#[test]
+fn a_machine_that_has_rebooted_owes_every_other_a_question_and_one_that_has_restarted_does_not()
+-> Result<(), Violation> {
+    let silent = MachineId(12);
+    for (crash, expected) in [(Crash::Kill, vec![]), (Crash::PowerCut, vec![silent])] {
+        let mut world = serving(Setup { machines: 12, ..Setup::default() })?;
+        world.run_for(SECOND)?;
+        world.inject(Fault::Pause(silent))?;
+        let id = MachineId(7);
+        [Fault::Crash(id, crash), Fault::Restart(id)]
+            .into_iter()
+            .try_for_each(|fault| world.inject(fault))?;
+        world.run_for(10 * SECOND)?;
+        let status = |world: &World| world.machine(id).unwrap().status().ext;
+        assert_eq!((status(&world).awaits_trail, status(&world).trail_passed_over), (false, expected));
+        world.inject(Fault::Resume(silent))?;
+        assert!(world.run_until(10 * SECOND, |world| status(world).trail_passed_over.is_empty())?);
+    }
+    Ok(())
+}
+
 /// The machine with the new disk has passed the holder over, and cannot know at once that it is back.
 #[test]
 fn a_machine_that_returns_is_not_ready_while_it_has_the_only_copy_of_an_entry() -> Result<(), Violation> {
