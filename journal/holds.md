@@ -32,9 +32,28 @@ A leader judges an expiry by what it has applied, and a correction may be in its
 | **Drop the oldest, and note what that costs** | See below |
 
 A delete's note matters to a backup only if its key has expired or was given up, since the backup keeps such records until a note names them. So those notes have a room of their own, which deletes of live records cannot displace, and dropping one counts as forgetting. When other notes are dropped, their range in each depot is noted as *unlisted*. Expiry stops before an unlisted range that is above a hold, and an expiry that does reach one makes it forgotten.
-This replaces the rationing of notes between depots, which decided only whose delete was lost in silence. Before `upgrade finalize` the oldest go likewise, and nothing is noted of that.
+This replaces the rationing of notes between depots, which decided only whose delete was lost in silence. Format 9 has [a cruder account](#before-the-upgrade-is-finalized).
 
 We first meant to keep what was forgotten as one revision for each group, of which a handoff takes the greater. But groups' counters differ, so one handoff from a busy group would have made a quiet one refuse every reader without a hold. For the same reason, arriving keys shed whatever the receiver's joined notes said of them.
+
+## Before the upgrade is finalized
+
+At first a group in format 9 dropped its oldest notes and noted nothing. So a flood in one depot left another's deleted, expired scans in a backup, which the last release had prevented. `fixed/341-flood-before-finalize.py` showed that in six variants. One was new: the first increment in format 10 ignored all that was forgotten, deletes after the upgrade too.
+
+Format 9's bytes are frozen, and `49cb1986` may hold any replica.
+
+| | Verdict |
+|---|---|
+| The backup refuses whenever a leaf with expired keys has had a delete | It needs nothing of the machines. But one ordinary delete would end a backup of 120 days |
+| It refuses a replaced range that no listed delete explains | A split copies the leaf's mark to halves that had no delete, and a second delete hides the first |
+| It refuses if a pass has seen a flood | A share does not see it, one range delete covers its notes, and a long pass has stored links by then |
+| The account stays in memory | An upgrade restarts every machine |
+| Only ration by depot again | A flood in the scan's own depot stays silent |
+| **One revision, kept as a note of an expiry at a reserved key** | Both releases save and copy such a note and never drop it, and no reader is shown it. This release also hands it on |
+
+A page is in doubt if its reader has yet to see that revision, and it replaces a range with expired keys. It says so in `last_delete`, which had no meaning for such a reader, and the backup then stops for good. One number is crude: a flood of live keys ends the backup too, if any delete touched a leaf with expired ones. The account of format 10 takes over after the first increment there.
+
+The notes are also rationed by depot again in format 9, since `49cb1986` may come to serve them and says nothing. What that program drops itself, from a depot with thousands of deletes, is still lost in silence until the machine is upgraded, as its points say. Its pages are the same whether it has dropped a note or not, so only the first option above could cover that.
 
 ## Which backups hold
 

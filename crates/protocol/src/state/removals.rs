@@ -9,6 +9,8 @@
 //! - The oldest notes of deletes are dropped. A reader still learns of such a delete from its leaf, unless the key expires
 //!   first. So the range becomes [`Cause::Unlisted`], and an expiry there makes it [`Cause::Forgotten`].
 //! - The other notes are joined to their neighbours, and so claim more than has happened.
+//!
+//! Format 9 has no room for that account. There a group keeps only [the revision of the last delete that it has dropped](LAST_DROPPED).
 
 mod notes;
 #[cfg(test)]
@@ -27,6 +29,14 @@ use crate::{Retention, TimeOfDay};
 
 /// In memory, a note takes up to about so many times its encoded size.
 const MEMORY_FACTOR: usize = 3;
+
+/// In format 9, a note of an expiry at this key has the greatest revision of a delete whose note was dropped. No record has the key and no
+/// page covers it, so `49cb1986` keeps the note and is not misled.
+const LAST_DROPPED: &[u8] = &[0xff; 9];
+
+fn keys_of_last_dropped() -> Fences {
+    Fences::new(LAST_DROPPED, Some(&Key::after(LAST_DROPPED)))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
@@ -137,7 +147,7 @@ impl RemovalNotes {
         let mut dropped = Vec::new();
         match cause {
             Cause::RangeDelete | Cause::Delete => {
-                dropped = notes.drop_oldest(room, |keys| self.has_lost(keys))
+                dropped = notes.drop_oldest(room, !self.ext.keeps_account, |keys| self.has_lost(keys))
             }
             _ => notes.join_nearest(room(notes.bytes())),
         }
@@ -145,6 +155,8 @@ impl RemovalNotes {
         self.by_cause.insert(cause, notes);
         if self.ext.keeps_account {
             self.account_for(dropped);
+        } else if let Some(last) = dropped.iter().map(|&(_, revision)| revision).max() {
+            self.raise(Cause::Expiry, &keys_of_last_dropped(), last);
         }
     }
 
@@ -182,6 +194,15 @@ impl RemovalNotes {
     /// Whether the notes may lack a delete that has at least this revision, and was made in format 10.
     pub fn has_dropped_deletes(&self, least: Revision) -> bool {
         self.ext.last_dropped >= least.max(Revision::OF_FORMAT_7)
+    }
+
+    /// Returns the greatest revision of a delete whose note this release has dropped, in any format.
+    pub fn last_dropped(&self) -> Revision {
+        self.last_dropped_in_format_9().unwrap_or_default().max(self.ext.last_dropped)
+    }
+
+    fn last_dropped_in_format_9(&self) -> Option<Revision> {
+        self.within(Cause::Expiry, &keys_of_last_dropped()).next().map(|(_, revision)| revision)
     }
 
     /// Returns a time that is later than the date of any key that has expired. A note that was joined also covers later ones.
@@ -261,6 +282,9 @@ impl RemovalNotes {
                 passed.extend(range.map(|range| (cause, range, revision)));
             }
         }
+        passed.extend(
+            self.last_dropped_in_format_9().map(|last| (Cause::Expiry, keys_of_last_dropped(), last)),
+        );
         let RemovalNotesExt { keeps_account, last_dropped } = self.ext;
         let ext = PassedNotesExt { accounted: keeps_account.then(|| keys.clone()), last_dropped };
         PassedNotes { notes: passed, expired_before: self.expired_before, ext }

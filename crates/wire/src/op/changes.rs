@@ -100,7 +100,8 @@ pub struct Removals {
     pub given_up: Vec<Fences>,
     /// Whether the page's replaced ranges count among `deleted`.
     pub replaces_only_deleted: bool,
-    /// For a reader that had seen nothing, the revision of the last delete among the keys.
+    /// For a reader that had seen nothing, the revision of the last delete among the keys. For any other, that of a delete which may be
+    /// missing from `deleted` and pass for an expiry, if there is one. Format 9 has no other way to say so.
     pub last_delete: Revision,
     /// How often the parcel index has been turned on or off.
     pub index_switches: u32,
@@ -126,6 +127,13 @@ impl Removals {
 }
 
 impl ChangePage {
+    /// Whether a reader that keeps what has expired may miss a delete by this page. [`Forgotten::changes`] is more precise, but knows
+    /// nothing of format 9.
+    pub fn may_hide_delete(&self) -> bool {
+        // Nothing is replaced for a reader that had seen nothing.
+        !self.replaced.is_empty() && self.removals.as_ref().is_some_and(|it| it.last_delete > Revision::NONE)
+    }
+
     /// Returns each record's key, value and revision, in key order.
     pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8], Revision)> {
         self.records.iter().filter_map(|record| Some((record.key, record.value?, record.public_revision())))

@@ -40,7 +40,7 @@ const GRACE: Duration = Duration::from_secs(1);
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
 const FORGOTTEN: &str = "the cluster has forgotten changes that it lacks. Either scans have expired while it had no hold in force, or \
-    too many expired ones were deleted. Its points are exact";
+    there were too many deletes for it to list those of expired scans. Its points stay as they are";
 const UNREPORTED: &str = "the cluster does not say why records have gone. Upgrade its machines and proxies.";
 
 /// The keys and values that have been stored.
@@ -225,6 +225,7 @@ impl<'a> Linker<'a> {
             let is_exact = self.tip.link.exceptions.is_some();
             match page.removals.as_ref().map(|removals| removals.forgotten) {
                 Some(Some(forgotten)) if is_exact && forgotten.changes => return self.give_up(client).await,
+                Some(_) if !is_exact && page.may_hide_delete() => return self.give_up(client).await,
                 Some(Some(_)) => {}
                 Some(None) if !is_exact => self.becomes_exact = false,
                 _ => return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED))),

@@ -30,13 +30,19 @@ pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, led
         [Cause::RangeDelete, Cause::Delete].into_iter().filter(|_| request.since == Revision::NONE);
     let last_delete =
         of_users.flat_map(|cause| notes.within(cause, &keys)).map(|(_, revision)| revision).max();
+    let is_doubted = |(step, since): (Fences, Revision)| {
+        let mut replaced = page.replaced.iter().filter_map(|range| range.intersect(&step));
+        notes.last_dropped() >= since && replaced.any(|range| notes.has_lost(&range))
+    };
+    let unlisted_delete =
+        (!is_from_tail && steps(&keys, request).any(is_doubted)).then(|| notes.last_dropped());
     page.removals = Some(Removals {
         deleted: [ranges, single_keys].concat(),
         expired_before: if expired.is_empty() { 0 } else { notes.expired_before().0 },
         expired,
         given_up,
         replaces_only_deleted: is_from_tail,
-        last_delete: last_delete.unwrap_or_default(),
+        last_delete: last_delete.max(unlisted_delete).unwrap_or_default(),
         index_switches: ledger.ext.indexed.build.switches,
         forgotten: (ledger.format() >= Format::V10).then(|| {
             // The tail has every change since it began, whatever the notes have dropped.

@@ -103,9 +103,13 @@ impl Notes {
 
     /// Drops the oldest notes until the rest fit, and returns them. Those that `is_lost` picks have a room of their own, so that
     /// deletes of live records displace none.
+    ///
+    /// If it `is_rationed`, only half the room goes to the newest notes, and the depots share the rest. `49cb1986` does the same, and
+    /// may come to serve these notes, without a word of what they lack.
     pub fn drop_oldest(
         &mut self,
         room: impl Fn(usize) -> usize,
+        is_rationed: bool,
         is_lost: impl Fn(&Fences) -> bool,
     ) -> Vec<(Fences, Revision)> {
         let mut dropped = Vec::new();
@@ -119,6 +123,9 @@ impl Notes {
             notes.sort_by_key(|&(_, revision)| revision);
             let mut left: usize = notes.iter().map(size).sum();
             let room = room(left);
+            if is_rationed {
+                notes = by_share_of_depot(notes, room / 2);
+            }
             dropped.extend(notes.into_iter().take_while(|note| {
                 let is_over = left > room;
                 left -= size(note);
@@ -128,6 +135,21 @@ impl Notes {
         dropped.iter().for_each(|(keys, _)| _ = self.remove(&keys.low));
         dropped
     }
+}
+
+/// Reorders notes, which are the oldest first, by how many bytes of newer ones their depots have, the most first. The newest notes of
+/// all do not count, up to `free_bytes`.
+fn by_share_of_depot(notes: Vec<(Fences, Revision)>, free_bytes: usize) -> Vec<(Fences, Revision)> {
+    let (mut shares, mut newer_bytes) = (BTreeMap::new(), 0);
+    let mut ranked = Vec::from_iter(notes.into_iter().rev().map(|(keys, revision)| {
+        let (share, bytes) =
+            (shares.entry(depot_from(&keys.low)).or_insert(0), bytes_of(&keys.low, &keys.high));
+        newer_bytes += bytes;
+        *share += if newer_bytes > free_bytes { bytes } else { 0 };
+        (*share, (keys, revision))
+    }));
+    ranked.sort_by_key(|&(share, _)| share);
+    ranked.into_iter().rev().map(|(_, note)| note).collect()
 }
 
 pub fn owned((low, (high, revision)): (&Key, &(High, Revision))) -> (Fences, Revision) {

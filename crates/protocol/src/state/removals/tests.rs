@@ -141,3 +141,20 @@ fn expiries_that_outgrow_their_room_stay_covered_and_cover_no_other_depot_or_dat
         assert!(crate::codec::encoded_len(&notes) < 5 << 20);
     }
 }
+
+#[test]
+fn in_format_9_a_flood_spares_other_depots_and_its_last_dropped_delete_outlasts_a_handoff_and_the_upgrade() {
+    let mut notes = RemovalNotes::default();
+    notes.note(Cause::RangeDelete, &range(7, DATE, 1), Revision(2));
+    assert_eq!(notes.last_dropped(), Revision::NONE);
+    (3..5_000).for_each(|n| notes.note(Cause::RangeDelete, &range(8, DATE + n, 1_000), Revision(n)));
+    let is_listed = |keys| notes.within(Cause::RangeDelete, &keys).count() == 1;
+    assert!(is_listed(range(7, DATE, 1)));
+    let last = (3..5_000).filter(|n| !is_listed(range(8, DATE + n, 1_000))).max().map(Revision);
+    assert_eq!((Some(notes.last_dropped()), &notes.ext), (last, &Default::default()));
+
+    let mut receiver = RemovalNotes::default();
+    receiver.take_over(&notes.passed_on(&range(8, DATE + 3, 1_000)));
+    receiver.keep_account();
+    assert_eq!((Some(receiver.last_dropped()), receiver.expired_before()), (last, TimeOfDay(0)));
+}
