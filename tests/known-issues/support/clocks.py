@@ -58,14 +58,20 @@ class Suspender:
         with self.lost.open("r+b") as file:
             file.write(struct.pack("ll", 0, seconds))
 
+    def set_date_right(self) -> None:
+        """Makes up for a suspension that has stopped the date too."""
+        with self.lost.open("r+b") as file:
+            file.seek(struct.calcsize("l"))
+            file.write(struct.pack("l", 0))
+
     @contextmanager
-    def suspended(self, processes: Collection[subprocess.Popen[bytes]], seconds: int) -> Iterator[None]:
+    def suspended(self, processes: Collection[subprocess.Popen[bytes]], seconds: int, stops_date: bool = False) -> Iterator[None]:
         """Runs the block once they have been stopped for so long, and then wakes them."""
         for process in processes:
             process.send_signal(signal.SIGSTOP)
         time.sleep(seconds + 0.05)
         with self.lost.open("r+b") as file:
-            file.write(struct.pack("l", seconds))
+            file.write(struct.pack("ll", seconds, -seconds if stops_date else 0))
         yield
         for process in processes:
             process.send_signal(signal.SIGCONT)
