@@ -148,6 +148,7 @@ that the work began from.
 | [format-9](format-9.md) | One new format for all the fixes that need one |
 | [overlapping-backups](overlapping-backups.md) | Letting any commands on one backup overlap |
 | [why-a-record-went](why-a-record-went.md) | How a backup tells a delete from an expiry |
+| [revisions-after-rollbacks](revisions-after-rollbacks.md) | Why each leader moves the counter on, and why no clock is outvoted |
 | [holds](holds.md) | Why expiry waits for a backup, and how a group says what it has forgotten |
 | [resumed-backups](resumed-backups.md) | Why a resumed backup ends with an increment |
 

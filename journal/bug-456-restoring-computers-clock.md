@@ -1,6 +1,6 @@
 # Bug 456: a fast clock on the computer that restores can later lower revisions
 
-Status: fixed, but for the case in the fault model.
+Status: fixed, but for the case in the fault model. [revisions-after-rollbacks](revisions-after-rollbacks.md) has later changes.
 
 **Found by** an independent test of the fixes of the index and of retention.
 

@@ -31,6 +31,8 @@ Simulator tests cover the first two (`a_partition_that_divides_no_group_is_repor
 
 | Test | Why it was wrong | Why nothing is lost |
 |---|---|---|
+| `456-restoring-computers-clock.py` sets a lone wrong clock right after a refusal, where it only started a third machine. `456-clocks-of-a-running-cluster.py recovery` gives `--trust-clock` | They demanded that wrong clocks be outvoted or ignored, which [overrules a true one too](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | The faults and the demand on revisions are the same, and a refused restore must still write nothing. Nobody else has checked this change yet |
+| `revisions-rise-across-a-move` also moves the leaf back | The receiver's leap hid the planted bug `ForgetRevisionsOnMove` | It only gained steps, and one of the two ways must lead to the lower counter |
 | An outage judges a majority by the voters, not the roster | A listed newcomer may have no vote | It cuts both ways: a range judged dead must be refused, and one judged healthy must serve |
 | A leaver counts as a member when disks are injured | It still votes, so that was two forgetful disks in one group | One seed in eight loses more disks than is promised, and its history is still checked |
 | A level that a replica has just gained is read | It was taken for empty | More is compared than before |

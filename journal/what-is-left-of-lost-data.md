@@ -9,9 +9,9 @@ Every numbered bug that lost data or answered wrongly is fixed in format 10, or 
 | A recovery from a deposed leader stores an add-only role's batch whose retry was denied, and lists no doubt. It is the kind of bug 412 | [merges](merges.md#what-is-left) | Mark such a fill in the log, so that only those are doubted |
 | Two copies were rolled back, and a backup is of the other history. A merge then removes a record that only the survivor had, although it saves it first | The same | Doubt a delete unless the backup's history is known to be the survivor's |
 | A merge of the remains of a majority that ran on left one key outdated, and did not list it. The last release exited with 1 for such a key | [replaced-tests](replaced-tests.md) | The same |
-| Two rolled-back copies and a `vouch` can give a revision out again. The clocks used to prevent that | [revisions](bug-456-restoring-computers-clock.md) | Leap to the roster's ceiling when a group goes on by `vouch` |
-| A restore overrules the minority of a group's clocks, and a fork one slow clock. A recovery whose survivors all missed a restore needs a true clock too. The fault model should take only the case in which every clock is wrong | [merges-beside-other-features](merges-beside-other-features.md) | Go by the latest clock that the operator confirms |
-| Before `upgrade finalize`, one depot's flood of deletes can leave another's deleted, expired scans in a continued backup. The last release rationed its notes by depot | [holds](holds.md#what-is-left) | Refuse the increment in format 9 too |
+| Two rolled-back copies could give a revision out again, with or without a `vouch` | [revisions-after-rollbacks](revisions-after-rollbacks.md) | Fixed. Each new leader moves the counter on |
+| A restore, a fork, a recovery and `upgrade finalize` let wrong clocks overrule a true one | [The same](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | Fixed. They wait until all clocks agree, unless the operator attests to one |
+| Before `upgrade finalize`, a flood of deletes could leave deleted, expired scans in a continued backup | [holds](holds.md#before-the-upgrade-is-finalized) | Fixed. The increment is refused. A machine that still runs `49cb1986` keeps that release's fault within one depot |
 | `cert revoke` exited with 0 without asking a machine that was drained while it was cut off. A rebooted bare majority took `vouch` from an admin whose revocation a rollback had hidden | [revocations](revocations.md), [suspects](suspects.md) | Fixed, after both showed on real processes. The command names removed machines until they say farewell or `drain --gone` is run. Such a majority takes commands only from each machine's own certificate |
 | The audit trail: a rollback asked only its partners, and `/readyz` could be one ping early | [Bug 528](bug-528-disks-in-turn-lose-the-trail.md#rollbacks-and-the-machine-that-returns) | Fixed, after both lost entries in the simulator. Every start without a mark asks every machine, and one that has been away passes its entries on before it is ready |
 
@@ -20,4 +20,4 @@ Every numbered bug that lost data or answered wrongly is fixed in format 10, or 
 - Eight forgers behind one proxy can turn the alert of a rollback into the lesser one, and an invented recovery is reported while half the machines are away (bug 390). The request is refused in any case.
 - A rebooted bare majority of an odd number of machines waits for one more, or for `vouch`, even in groups that have all their members ([suspects](suspects.md)).
 - Any caller that may delete can end a continued backup with about 70,000 deletes of expired scans, and `status` does not show it ([holds](holds.md#what-is-left)).
-- The fault model has one case more than was planned: [every clock stands still](../docs/fault-model.md#every-clock-stands-still). It has its two runs, but no test of what detects it.
+- The fault model has one case more than was planned: [every clock stands still](../docs/fault-model.md#every-clock-stands-still). `fault-model/430-every-clock-stands-still.py` tests what detects it.

@@ -2,7 +2,7 @@
 write of the key must get a greater revision, whatever way the records come back.
 
 - `restore` restores the backup into a new cluster, and `fork` forks the member that was down.
-- `recovery` accepts the loss while every clock is a day behind, and must not wait for them.
+- `recovery` accepts the loss while every machine's clock is a day behind. With `--trust-clock` it must not wait for them.
 - `upgraded` does that in a cluster that `49cb1986` has founded.
 """
 
@@ -64,7 +64,7 @@ with Site() as site:
         for node in 0, 1:
             shutil.rmtree(site.data(node))
         site.start(0, 1, 2, env=ahead_by(-86400))
-        show(site.accept_loss())
+        show(site.accept_loss(flags=["--trust-clock"]))
         write(site)
 
 if "restore" in sys.argv:

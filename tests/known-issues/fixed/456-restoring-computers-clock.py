@@ -71,13 +71,10 @@ def restore(site, words):
     if not words or "slightly" in words or done.returncode != 3 or advice not in done.stderr:
         return must(done)
     assert site.count(at=[0]) == 0, "a refused restore has written"
-    if "two" in words or words == {"node", "alone"}:
-        for node in range(2 if "two" in words else 1):
-            site.stop(node)
-            site.start(node)
-            site.until_well()
-    elif "node" in words:
-        site.start(2)
+    site.start(*(node for node in range(NODES) if node not in site.running))
+    for node in range(2 if "two" in words else int("node" in words)):
+        site.stop(node)
+        site.start(node)
         site.until_well(at=[0])
     return must(site.cli("restore", BACKUP, at=[0] if "old" in words else through))
 
@@ -102,6 +99,9 @@ for words in [WORDS] if "old" in WORDS else [WORDS, set()]:
             stop_third(site)
         restore(site, words)
         if "stolen" in words:
+            site.stop(0)
+            site.start(0, env=WRONG)
+            site.until_well()
             stop_third(site)
             request = varint(RAISE_REVISIONS) + varint(4) + bytes([0, 0, 0, 1]) + varint(0)
             for false_time in varint(2**60), b"":

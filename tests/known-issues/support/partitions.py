@@ -100,12 +100,12 @@ class Site(Nodes):
         found = re.search(r"`rightlink (vouch --accept-loss[^`]*)`", self.cli("status", at=at).stdout)
         return found and found[1].split()
 
-    def accept_loss(self, at=None):
+    def accept_loss(self, at=None, flags=()):
         """Runs what `status` advises, and asks again for as long as that is refused."""
 
         def attempt():
             command = self.advice(at)
-            done = command and self.cli(*command)
+            done = command and self.cli(*command, *flags)
             return done if done and done.returncode != 3 else None
 
         return self.until(attempt, "status gave no command that would run", seconds=60)

@@ -17,7 +17,7 @@ use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::clocks::await_clocks;
+use crate::clocks::{LONGEST_WAIT, await_clocks};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::{self, count, list, note};
@@ -65,7 +65,6 @@ pub fn options(seeds: Vec<Address>, waivers: Waivers) -> Options {
         waivers,
         grace: GRACE,
         piece_bytes: Limits::default().piece_bytes,
-        began: crate::wall_clock::now(),
     }
 }
 
@@ -126,7 +125,9 @@ impl Driver {
                     };
                     procedure.handle_replies(for_each(requests, ask).await);
                 }
-                Action::AwaitClocks(nodes) => procedure.handle_clocks(await_clocks(&nodes, fleet).await),
+                Action::AwaitClocks(nodes) => {
+                    procedure.handle_clocks(await_clocks(&nodes, fleet, LONGEST_WAIT).await)
+                }
                 Action::Wait(span) => tokio::time::sleep(span).await,
                 Action::Tell(Progress::Reading { machines, has_begun }) => {
                     if let Err(reason) = require_this_release("a salvage", &machines, fleet).await {

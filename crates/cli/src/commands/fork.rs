@@ -29,13 +29,16 @@ pub struct Args {
     /// What becomes of a survivor's conditional writes that may have failed [default: list them, and stop]
     #[arg(long, value_name = "WHAT")]
     doubtful: Option<accept_loss::Choice>,
+    /// You attest that this computer's clock is true, although some machine's disagrees
+    #[arg(long)]
+    trust_clock: bool,
     #[command(flatten)]
     consent: Consent,
 }
 
 pub async fn run(
     target: &Target,
-    Args { mut machines, without, unreadable, doubtful, consent }: Args,
+    Args { mut machines, without, unreadable, doubtful, trust_clock, consent }: Args,
 ) -> Result {
     let mut fleet = target.fleet_of(Vec::new())?.bound_by(&Binding::never());
     if machines.is_empty() {
@@ -52,7 +55,13 @@ pub async fn run(
         .map_err(|reason| Exit::Refused.because(format!("{reason}. Nothing was changed.")))?;
     let options = accept_loss::options(
         machines,
-        Waivers { stopped: Vec::new(), without, unreadable, doubtful: doubtful.map(Into::into) },
+        Waivers {
+            stopped: Vec::new(),
+            without,
+            unreadable,
+            doubtful: doubtful.map(Into::into),
+            trusts_clock: trust_clock,
+        },
     );
     let mut driver = Driver::new(Procedure::fork(target.cluster_id()?, ClusterId(rand::random()), options));
     while let Some(progress) = driver.next(&fleet).await? {

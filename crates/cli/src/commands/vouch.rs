@@ -43,6 +43,9 @@ pub struct Args {
     /// What becomes of a survivor's conditional writes that may have failed [default: list them, and stop]
     #[arg(long, value_name = "WHAT", requires = "accept_loss")]
     doubtful: Option<super::accept_loss::Choice>,
+    /// You attest that this computer's clock is true, although some machine's disagrees
+    #[arg(long, requires = "accept_loss")]
+    trust_clock: bool,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -55,6 +58,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
             without: args.without,
             unreadable: args.unreadable,
             doubtful: args.doubtful.map(Into::into),
+            trusts_clock: args.trust_clock,
         };
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;

@@ -146,7 +146,7 @@ pub enum AdminRequest {
         key: Key,
         past: Revision,
     },
-    /// Raises the [base of revisions](crate::roster::revision_base) to `past`, and to the earlier of `time` and the clocks of the
+    /// Raises the [base of revisions](crate::roster::revision_base) to `past`, and to the earliest of `time` and the clocks of the
     /// roster's group. Any machine will do. Needs format 10.
     RaiseRevisionBase {
         past: Revision,
@@ -271,7 +271,7 @@ pub struct RevisionCounter {
     /// All later writes of these keys take revisions above `last`, even after a handoff.
     pub keys: Fences,
     pub last: Revision,
-    /// The lower and the upper median of the members' clocks.
+    /// The earliest and the latest of the members' clocks.
     pub clocks: [TimeOfDay; 2],
 }
 

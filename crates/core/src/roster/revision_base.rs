@@ -7,6 +7,9 @@
 //! A cluster that is founded, restored or forked knows no ceiling of the one before it. It takes the time of day, in nanoseconds, as
 //! its base. That rises faster than any ceiling, so it has passed them all. So does a recovery that has lost the roster's group, and
 //! with it perhaps the base of a restore.
+//!
+//! A group whose disks were rolled back together may not know that it has lost writes. So every new leader *leaps*, a small part of
+//! the way to the ceiling.
 
 use rightlink_tree::Revision;
 use rightlink_wire::Stamp;
@@ -19,6 +22,10 @@ use crate::{Format, TimeOfDay};
 const RISE_A_MILLISECOND: u64 = 250_000;
 /// Allows for writes that were made while the cluster's clock stood still on the surviving machines.
 const MARGIN: u64 = 1 << 30;
+/// A leap allows for this part of the ceiling's rise, which is 7.8 million writes a second.
+const SHARE_OF_A_LEAP: u64 = 32;
+/// A leap goes further by between this and twice as much.
+const LEAST_LEAP: u64 = 1 << 25;
 /// No clock takes a counter beyond this, which is in the year 2116. So a revision always fits in a signed 64-bit integer.
 const LATEST: u64 = 1 << 62;
 /// No leap begins beyond this.
@@ -50,6 +57,20 @@ impl Roster {
     /// Returns a revision that no group has passed by the time that the cluster's clock shows `now`.
     pub fn revision_ceiling(&self, now: Stamp) -> Revision {
         past_lost_history(self.risen_from(self.revision_base(), now))
+    }
+
+    /// Returns where a new leader takes a counter that stands at `last`, when the cluster's clock shows `now`.
+    ///
+    /// That passes what earlier leaders have given out, even in a history that is lost. If the cluster's clock was rolled back too, then
+    /// an earlier leap may have gone as far, and only the random `salt` keeps the two histories apart.
+    pub fn revision_after_leap(&self, last: Revision, now: Stamp, salt: u64) -> Revision {
+        let base = self.revision_base();
+        let passed = Revision(base.0 + (self.risen_from(base, now).0 - base.0) / SHARE_OF_A_LEAP);
+        // A lost history has taken the counter to these too.
+        let aims = self.holds().map(|(_, hold)| hold.place.aim);
+        Revision(
+            aims.fold(last.max(passed), Revision::max).min(LATEST_KNOWN).0 + LEAST_LEAP + salt % LEAST_LEAP,
+        )
     }
 
     /// Raises the base to at least `least`, when the cluster's clock shows `now`. It does nothing before format 10.
@@ -99,6 +120,22 @@ mod tests {
             (number, time) = (number.next(), TimeOfDay(time.0 + elapsed * 1000));
             roster.leap_revision_base(number, Revision::NONE, now);
             assert!((lost + 1..revision_at(time).0).contains(&roster.revision_base().0), "{elapsed}");
+        }
+    }
+
+    #[test]
+    fn a_leap_passes_a_lost_historys_leaps_and_writes_and_stays_below_the_ceiling() {
+        let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
+        let mut roster = Roster::found(ClusterId(1), Default::default(), &[founder]);
+        roster.raise_revision_base(revision_at(TimeOfDay(1_800_000_000_000_000)), Stamp(0));
+        let (imaged, mut lost) = (roster.revision_base(), roster.revision_base());
+        // Each minute has an election, and a million writes a second.
+        for minute in 0..10_000 {
+            lost =
+                Revision(roster.revision_after_leap(lost, Stamp(minute * 60_000), u64::MAX).0 + 60_000_000);
+            let now = Stamp((minute + 1) * 60_000);
+            assert!(lost < roster.revision_after_leap(imaged, now, 0));
+            assert!(lost < roster.revision_ceiling(Stamp(now.0 / 20)));
         }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use super::{Action, GroupRequest, Progress, RecoveryRequest};
+use super::{Action, GroupRequest, Progress, RecoveryRequest, Waivers};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{Time, TimeOfDay};
 
@@ -70,6 +70,14 @@ impl Link {
     pub async fn await_clocks(&self, nodes: Vec<Address>) -> Attempt<TimeOfDay> {
         self.perform(Action::AwaitClocks(nodes)).await;
         self.0.borrow_mut().time_of_day.take().expect("the caller has read the clocks")
+    }
+
+    /// Returns the time of day for a new base of revisions. Only the operator's word lets it overrule a machine's clock.
+    pub async fn time_for_base(&self, nodes: &[Address], waivers: &Waivers) -> Attempt<TimeOfDay> {
+        let time = self.await_clocks(if waivers.trusts_clock { Vec::new() } else { nodes.to_vec() }).await;
+        time.map_err(|reason| {
+            format!("{reason}. If you know that this computer's clock is true, add --trust-clock instead")
+        })
     }
 
     pub fn now(&self) -> Time {

@@ -34,8 +34,6 @@ pub struct Options {
     pub grace: Duration,
     /// Bounds the leaves that are adopted at once.
     pub piece_bytes: usize,
-    /// The time of day as it begins, on the operator's computer.
-    pub began: TimeOfDay,
 }
 
 /// What the operator attests or gives up. A run stops rather than assume any of it.
@@ -49,6 +47,8 @@ pub struct Waivers {
     pub unreadable: bool,
     /// What becomes of the survivors' conditional writes that may have failed.
     pub doubtful: Option<Doubtful>,
+    /// The clock of the operator's computer is true, whatever the machines' say.
+    pub trusts_clock: bool,
 }
 
 /// What the caller must do before it polls again.

@@ -29,11 +29,15 @@ pub async fn run(link: Link, named: BTreeSet<GroupId>, options: Options) -> Resu
     let Some((view, plan)) = planned.map_err(Failure::Refused)? else { return Ok(()) };
     let survivors = plan.lost.iter().flat_map(|group| view.holders(group.id)).map(|(machine, _)| machine);
     link.tell(Progress::Reading { machines: view.names(survivors), has_begun: false }).await;
-    if view.roster.format() < Format::V10 {
-        link.await_clocks(plan.present.clone()).await.map_err(Failure::Refused)?;
-    }
+    let time = match view.roster.format() {
+        // Each group goes by its own clocks, so no word can overrule them.
+        format if format < Format::V10 => link.await_clocks(plan.present.clone()).await,
+        _ if plan.refounds_roster => link.time_for_base(&plan.present, &options.waivers).await,
+        _ => Ok(TimeOfDay::default()),
+    };
+    let time = time.map_err(Failure::Refused)?;
     link.tell(Progress::Planned(plan.clone())).await;
-    Run::new(link, view, options).carry_out(&plan).await.map_err(Failure::Unfinished)
+    Run::new(link, view, options).carry_out(&plan, time).await.map_err(Failure::Unfinished)
 }
 
 /// What one run knows throughout.
@@ -46,17 +50,17 @@ pub struct Run {
     machines: Vec<Address>,
     waivers: Waivers,
     piece_bytes: usize,
-    began: TimeOfDay,
 }
 
 impl Run {
-    pub fn new(link: Link, view: View, Options { id, waivers, piece_bytes, began, .. }: Options) -> Run {
-        Run { id, machines: view.addresses(), link, view, waivers, piece_bytes, began }
+    pub fn new(link: Link, view: View, Options { id, waivers, piece_bytes, .. }: Options) -> Run {
+        Run { id, machines: view.addresses(), link, view, waivers, piece_bytes }
     }
 
-    pub async fn carry_out(&self, plan: &Plan) -> Attempt<()> {
+    /// It needs the `time` of day only if it founds the roster's group again.
+    pub async fn carry_out(&self, plan: &Plan, time: TimeOfDay) -> Attempt<()> {
         if plan.refounds_roster {
-            self.refound_roster().await?;
+            self.refound_roster(time).await?;
         }
         let recovery = self.retire(plan).await?;
         let successor = *recovery.successors.last().expect("each run founds a successor");
@@ -86,20 +90,13 @@ impl Run {
     /// Gives the roster a new group, in a new era. As in Paxos, a write quorum syncs the claim to the era before it is used.
     /// So no other run has the same era, a later run chooses a higher one, and the old group can no longer complete a change
     /// of the electorate or record a recovery.
-    async fn refound_roster(&self) -> Attempt<()> {
+    async fn refound_roster(&self, time: TimeOfDay) -> Attempt<()> {
         let claim = self.view.roster.begin_era(self.id, &self.view.stale_claims)?;
         self.record(&claim).await?;
         let mut founded = claim.found_home(self.view.founder());
         // The old group may have raised the base to the time of day, for a restore of which no survivor has heard.
-        founded.raise_revision_base(revision_at(self.time_of_day()), self.revisions_so_far().now);
+        founded.raise_revision_base(revision_at(time), self.revisions_so_far().now);
         self.keep_everywhere(&founded).await
-    }
-
-    /// Returns a time that both the operator's clock and most machines' have passed. It waits for none of them.
-    fn time_of_day(&self) -> TimeOfDay {
-        let mut clocks = Vec::from_iter(self.view.answering.values().map(|status| status.time_of_day));
-        clocks.sort();
-        self.began.min(clocks[(clocks.len() - 1) / 2])
     }
 
     /// Has every machine that answers sync this roster, and waits until they are known to include a write quorum.

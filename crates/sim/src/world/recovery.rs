@@ -167,7 +167,6 @@ impl World {
             },
             grace: self.setup.recovery_grace,
             piece_bytes: self.setup.limits.piece_bytes,
-            began: World::time_of_day(self.now),
         }
     }
 
@@ -359,7 +358,15 @@ impl World {
                 let ids = ids.collect();
                 run.asked = Some((ids, self.now + REQUEST_TIMEOUT));
             }
-            Action::AwaitClocks(_) => run.procedure.handle_clocks(Ok(World::time_of_day(self.now))),
+            Action::AwaitClocks(nodes) => {
+                // The operator's clock is true, unless all the machines' are slow. It is then as slow as the best of them.
+                let hosts = nodes.iter().filter_map(|node| self.host_at(node));
+                let error =
+                    hosts.map(|machine| self.hosts[&machine].wall_clock_error.min(0)).max().unwrap_or(0);
+                let time =
+                    World::time_of_day(self.now).earlier_by(Duration::from_micros(error.unsigned_abs()));
+                run.procedure.handle_clocks(Ok(time))
+            }
             Action::Wait(span) => pause = span,
             Action::Tell(progress) => {
                 trace!(self, Story, "recovery: {progress:?}");

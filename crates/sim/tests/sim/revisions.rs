@@ -1,8 +1,10 @@
 //! Revisions after a loss exceed the lost ones.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
 use rightlink_wire::{Op, Outcome, Revision, Write};
@@ -62,6 +64,40 @@ fn a_recovery_passes_the_lost_revisions_whatever_the_clocks_say() -> Result<(), 
         assert_eq!(world.accept_loss(&groups, &all)?, Ok(()));
         assert!(put(&mut world, &all)? > lost);
         world.run_for(20 * SECOND)?;
+    }
+    Ok(())
+}
+
+/// A write is lost when all that is up returns to its images, which it does three times. The third machine stays down if the others are
+/// vouched for. Otherwise it returns too, and nobody can tell the rollback from a power cut.
+#[test]
+fn no_revision_is_given_out_again_after_both_copies_of_a_write_are_rolled_back() -> Result<(), Violation> {
+    let all @ [one, other, third] = [1, 2, 3].map(MachineId);
+    for (restored, is_vouched) in [(&all[..2], true), (&all[..], false)] {
+        let mut world = World::new(Setup::default());
+        world.await_groups()?;
+        let mut revisions = vec![put(&mut world, &all)?];
+        world.run_for(SECOND)?;
+        all.iter().try_for_each(|&machine| world.inject(Fault::Backup(machine)))?;
+        world.exceed_fault_model();
+        revisions.push(put(&mut world, &all)?);
+        world.inject(Fault::Crash(third, Crash::PowerCut))?;
+        for _ in 0..3 {
+            let up = Vec::from_iter(all.into_iter().filter(|&machine| world.machine(machine).is_some()));
+            up.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+            for &machine in restored {
+                world.inject(Fault::Injure(machine, Injury::RestoreWithWatermark))?;
+                world.inject(Fault::Restart(machine))?;
+            }
+            world.run_for(2 * SECOND)?;
+            if is_vouched {
+                restored.iter().for_each(|&machine| world.tell(machine, &AdminRequest::Vouch));
+            }
+            world.run_for(10 * SECOND)?;
+            revisions.push(put(&mut world, &[one, other])?);
+        }
+        assert!(revisions[2..].iter().all(|later| *later > revisions[1]), "{is_vouched}: {revisions:?}");
+        assert_eq!(BTreeSet::from_iter(&revisions).len(), revisions.len(), "{is_vouched}: {revisions:?}");
     }
     Ok(())
 }

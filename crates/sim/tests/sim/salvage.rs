@@ -47,14 +47,7 @@ impl Command {
     ) -> Command {
         let seeds = through.iter().map(|machine| world.roster().machines[machine].address.clone()).collect();
         let id = RunId(world.now().as_micros());
-        let options = Options {
-            id,
-            seeds,
-            waivers,
-            grace,
-            piece_bytes: Limits::default().piece_bytes,
-            began: World::time_of_day(world.now()),
-        };
+        let options = Options { id, seeds, waivers, grace, piece_bytes: Limits::default().piece_bytes };
         let procedure = Procedure::accept_loss(groups, options);
         Command { procedure, hidden: Vec::new(), told: Vec::new() }
     }
@@ -89,7 +82,7 @@ impl Command {
                     }
                     self.procedure.handle_replies(replies);
                 }
-                Action::AwaitClocks(_) => unreachable!("a recovery reads no clock"),
+                Action::AwaitClocks(_) => self.procedure.handle_clocks(Ok(World::time_of_day(world.now()))),
                 Action::Wait(span) => world.run_for(span)?,
                 Action::Tell(progress) if is_awaited(&progress) => return Ok(None),
                 Action::Tell(progress) => self.told.push(progress),

@@ -8,8 +8,9 @@
 use std::time::{Duration, Instant};
 
 use rightlink_client::{Client, Error};
-use rightlink_protocol::admin::RevisionCounter;
+use rightlink_protocol::admin::{AdminRequest, RevisionCounter};
 use rightlink_protocol::client::feed::Cursor;
+use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Format, TimeOfDay, past_lost_history, revision_at};
 use rightlink_tree::{Fences, High, Key, Revision};
 
@@ -18,13 +19,23 @@ use crate::archive::view::Backup;
 use crate::crew::Crew;
 use crate::failure::Result;
 use crate::output::note;
-use crate::wall_clock;
+use crate::target::Target;
+use crate::{clocks, wall_clock};
 
 /// Sound clocks differ by less, even though a leader hears the others' late.
 const SILENT_WAIT: Duration = Duration::from_secs(2);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// Revisions that are a minute ahead of the time of day did not come from sound clocks.
 const AHEAD: u64 = 60_000_000_000;
+
+/// Waits until the clocks of all machines agree with this one. Behind a proxy, a [`Floor`] hears only those of the groups that it raises.
+pub async fn await_clocks(roster: &Roster, target: &Target, crew: &Crew<'_>) -> Result {
+    let fleet = target.fleet()?;
+    if fleet.probe_all(fleet.seeds(), &AdminRequest::Status).await.iter().any(|reply| reply.is_ok()) {
+        clocks::require_agreement(roster, &fleet, crew.patience()).await?;
+    }
+    Ok(())
+}
 
 /// What the revisions of restored keys must exceed.
 pub struct Floor {
@@ -107,7 +118,7 @@ fn obstacle(start: Revision, backup: Revision, clocks: [TimeOfDay; 2]) -> String
     if start > reachable {
         format!(
             "the clocks disagree, so records might get revisions that they have had before. It is {} on this computer, and \
-             between {earlier} and {later} in the cluster. Set the wrong clock right, or start the machines that are down",
+             between {earlier} and {later} in the cluster. Set the wrong clock right",
             wall_clock::show(wall_clock::now())
         )
     } else if backup > reachable {

@@ -13,7 +13,7 @@ use super::survey::Survey;
 use crate::confirm::Consent;
 use crate::failure::{Exit, Result};
 use crate::output::{count, note};
-use crate::wait;
+use crate::{clocks, wait};
 
 const FORMAT: Format = Format::NEWEST;
 
@@ -38,6 +38,8 @@ pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
     })?;
     if survey.roster.format() < FORMAT {
         check_callers(fleet, &survey, args.shut_out_callers).await?;
+        let agreement = clocks::require_agreement(&survey.roster, fleet, clocks::LONGEST_WAIT).await;
+        agreement.map_err(|failure| failure.and("Nothing was changed."))?;
     }
     note(format!(
         "This moves cluster {cluster}, with {}, to format {FORMAT}. Earlier releases can then neither open its \

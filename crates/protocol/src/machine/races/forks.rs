@@ -874,14 +874,7 @@ fn no_loss_is_accepted_while_the_survivors_have_two_histories() {
     let (groups, seeds) =
         (roster.groups.keys().copied().collect(), vec![roster.machines[&survivor].address.clone()]);
     let (waivers, piece_bytes) = (Waivers::default(), Limits::default().piece_bytes);
-    let options = Options {
-        id: RunId(1),
-        seeds,
-        waivers,
-        grace: Duration::ZERO,
-        piece_bytes,
-        began: Default::default(),
-    };
+    let options = Options { id: RunId(1), seeds, waivers, grace: Duration::ZERO, piece_bytes };
     let mut procedure = Procedure::accept_loss(groups, options);
     let mut now = Time::ZERO;
     let result = loop {

@@ -3,6 +3,7 @@
 //! Within one history each change takes the counter's next value, and a handoff carries the counter along. A restore, a fork and a
 //! recovery go on without some writes, so they raise the [roster's base](crate::roster::revision_base), which every counter passes
 //! before its next write. Format 9 has no base. There a restore or a recovery takes the counters to the time of day.
+//! A rollback may lose writes unnoticed, so each leader also makes a [`Leap`].
 
 use std::time::Duration;
 
@@ -16,14 +17,34 @@ use crate::ops::{Command, Proposals};
 use crate::roster::Change;
 use crate::roster::revision_base::{LATEST_KNOWN, past_lost_history, revision_at};
 use crate::state::{GroupMeta, GroupState};
-use crate::{Format, TimeOfDay};
+use crate::{Format, Term, TimeOfDay};
 
 /// A request that moves revisions on by less time than this is not logged, so that no caller can flood a log with them.
 const LEAST_STEP: Duration = Duration::from_secs(1);
 
+/// Takes the counter [past any lost history's](crate::roster::Roster::revision_after_leap), once in a term.
+#[derive(Default)]
+pub struct Leap {
+    is_proposed: bool,
+}
+
+impl Leap {
+    /// A current leader must call this before it proposes a write, or gives keys away.
+    #[inline]
+    pub fn require(&mut self, term: Term, ledger: &GroupMeta, proposals: &mut Proposals, env: &Env) {
+        if !self.is_proposed {
+            self.is_proposed = true;
+            // The number of a start is random, and no image holds the next.
+            let salt = fastrand::Rng::with_seed(env.start.0 ^ term.0).u64(..);
+            let floor = env.roster.revision_after_leap(ledger.last_revision(), env.clock.read(env.now), salt);
+            proposals.push(&Command::AdvanceRevisions(floor));
+        }
+    }
+}
+
 /// Proposes to take the counter where it must be. Call this before proposing a command that may take a revision.
 ///
-/// `clocks` gives the lower and the upper median of the group's. A recovery in format 9 goes by the later, since it must pass
+/// `clocks` gives the earliest and the latest of the group's. A recovery in format 9 goes by the latest, since it must pass
 /// revisions that nobody here has seen.
 #[inline]
 pub fn catch_up(
@@ -54,7 +75,7 @@ pub fn raise(
 ) -> Option<Outcome> {
     let (least, last) =
         (past.min(LATEST_KNOWN).max(env.roster.revision_base()), state.ledger.last_revision());
-    // It goes by the earlier clock, since a counter never comes back from the future.
+    // It goes by the earliest clock, since a counter never comes back from the future.
     let time = Some(clocks[0]).filter(|&time| env.format() < Format::V10 && is_a_step(last, time));
     let wanted = time.map_or(least, |time| least.max(revision_at(time)));
     if last >= wanted {
@@ -68,14 +89,19 @@ pub fn raise(
     None
 }
 
-/// Proposes a change of the roster that raises its base, by no later a time than the group's `clock`. The change to format 10 does
-/// so because the counters of format 9 followed the time of day.
-pub fn raise_base(query: Query, clock: TimeOfDay, proposals: &mut Proposals, env: &mut Env) {
+/// Proposes a change of the roster that raises its base, by no later a time than the group's earliest clock. The change to format 10
+/// goes by the latest, because the counters of format 9 followed the time of day. Its command has checked the clocks.
+pub fn raise_base(
+    query: Query,
+    [earliest, latest]: [TimeOfDay; 2],
+    proposals: &mut Proposals,
+    env: &mut Env,
+) {
     let now = env.clock.read(env.now);
     let raise = |past, time| Command::Roster(Change::RaiseRevisionBase { past, time, now });
     match query.ask {
         Ask::Roster(Change::RaiseRevisionBase { past, time, .. }) => {
-            let (base, time) = (env.roster.revision_base(), time.min(clock));
+            let (base, time) = (env.roster.revision_base(), time.min(earliest));
             if past > base || is_a_step(base, time) {
                 proposals.push_for(query, |_| raise(past, time));
             } else {
@@ -85,7 +111,7 @@ pub fn raise_base(query: Query, clock: TimeOfDay, proposals: &mut Proposals, env
         Ask::Roster(Change::Activate(format)) => {
             proposals.push_for(query, |_| Command::Roster(Change::Activate(format)));
             if env.format() < Format::V10 && format >= Format::V10 {
-                proposals.push(&raise(Revision::NONE, clock));
+                proposals.push(&raise(Revision::NONE, latest));
             }
         }
         _ => unreachable!("no other change raises the base"),

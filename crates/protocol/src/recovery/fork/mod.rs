@@ -52,7 +52,7 @@ pub async fn run(
     let claim = survey.claim((cluster, options.id)).map_err(Failure::Refused)?;
     let plan = survey.plan(&claim);
     // The survivors may have been down for long, and know neither how far the cluster's clock has gone, nor of every recovery.
-    let time = link.await_clocks(plan.present.clone()).await.map_err(Failure::Refused)?;
+    let time = link.time_for_base(&plan.present, &options.waivers).await.map_err(Failure::Refused)?;
     link.tell(Progress::ForkPlanned(plan)).await;
     carry_out(&link, &claim, time, options).await.map_err(Failure::Unfinished)?;
     link.tell(Progress::Forked { cluster, machines: present(&claim) }).await;
@@ -65,7 +65,7 @@ async fn carry_out(link: &Link, claim: &Roster, time: TimeOfDay, options: Option
     let founded = found(link, claim, time).await?;
     let (view, lost) = await_leaders(link, &founded).await?;
     let (view, plan) = view.into_plan(&lost);
-    Run::new(link.clone(), view, options).carry_out(&plan).await
+    Run::new(link.clone(), view, options).carry_out(&plan, time).await
 }
 
 /// Waits until every group of the cluster that an earlier run has made serves.

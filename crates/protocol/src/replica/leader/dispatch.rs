@@ -27,7 +27,8 @@ impl Leader {
     pub(super) fn dispatch(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         if query.ask.may_change_records() {
             self.revocations.catch_up(&env.roster, &core.state.ledger.sessions, &mut self.proposals);
-            let clocks = || core.mates.median_clocks(core, env);
+            self.chores.leap.require(self.term, &core.state.ledger, &mut self.proposals, env);
+            let clocks = || core.mates.span_of_clocks(core, env);
             revisions::catch_up(&query.ask, clocks, &core.state.ledger, &mut self.proposals, env);
         }
         match &query.ask {
@@ -47,7 +48,7 @@ impl Leader {
                 self.park(query, env)
             }
             Ask::Roster(Change::RaiseRevisionBase { .. } | Change::Activate(_)) => {
-                revisions::raise_base(query, core.mates.median_clocks(core, env)[0], &mut self.proposals, env)
+                revisions::raise_base(query, core.mates.span_of_clocks(core, env), &mut self.proposals, env)
             }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
             Ask::Index(_) => self.handle_index_query(query, core, env),
@@ -56,7 +57,7 @@ impl Leader {
                 env.answer(query, Answer::Done { outcome, found: None });
             }
             Ask::RaiseRevisions(key, past) => {
-                let (point, clocks) = (Point::At(key), core.mates.median_clocks(core, env));
+                let (point, clocks) = (Point::At(key), core.mates.span_of_clocks(core, env));
                 match revisions::raise(*past, point, clocks, &core.state, &mut self.proposals, env) {
                     Some(outcome) => env.answer(query, Answer::Done { outcome, found: None }),
                     None => self.park(query, env),

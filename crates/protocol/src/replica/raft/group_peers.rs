@@ -240,13 +240,11 @@ impl GroupPeers {
         if member == env.me { Some(env.time_of_day) } else { Some(self.live(member, env)?.time_of_day) }
     }
 
-    /// Returns the lower and the upper median of the clocks of the voters in touch.
-    pub fn median_clocks(&self, core: &Core, env: &Env) -> [TimeOfDay; 2] {
+    /// Returns the earliest and the latest of the clocks of the voters in touch. No vote says which of them is true.
+    pub fn span_of_clocks(&self, core: &Core, env: &Env) -> [TimeOfDay; 2] {
         let voters = core.consensus.membership().voters.iter();
-        let mut readings: Vec<_> = voters.filter_map(|&voter| self.clock_of(voter, env)).collect();
-        readings.sort();
-        [readings.len().saturating_sub(1), readings.len()]
-            .map(|twice| readings.get(twice / 2).copied().unwrap_or(env.time_of_day))
+        let readings = voters.filter_map(|&voter| self.clock_of(voter, env));
+        [readings.clone().min(), readings.max()].map(|time| time.unwrap_or(env.time_of_day))
     }
 
     /// Returns the time before which the group's records have expired, by the slowest clock of the voters in touch.

@@ -143,6 +143,11 @@ impl Giver {
         }
     }
 
+    /// Whether it may be about to let go of some keys.
+    pub fn has_offers(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
     /// Says whether the group's date has risen since it could last have gone back. If not, it soon will.
     pub fn require_date(&mut self, state: &GroupState, incarnations: IncarnationDigest) -> bool {
         self.is_date_wanted = true;
