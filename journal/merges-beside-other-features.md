@@ -12,7 +12,7 @@ An independent test read the code of [merges](merges.md), [holds](holds.md) and 
 | `plain`, `undelete` | A recovery left the cluster empty, and an earlier backup was restored. The merge of a later one kept the old value and a deleted key | What the first command stored counted as clients' writes | It stores as lost history whatever a merge would add |
 | `expired` | A merge deleted two keys, and a newer backup then dropped the 10 expired scans between them | One note covered the run of both, and a backup obeys a note for the records that only it still has | A run ends at keys that the group has lost by itself |
 
-The audit found a sixth (`fixed/41-remains-end-in-a-delete.py`). A machine's remains claim no revision for a leaf whose last writes they do not know to be committed, so a merge passed over every delete in that leaf. A key that they lack there is now in doubt. `--doubtful replace` does not remove it, since the cluster's record may be the later.
+The audit found a sixth (`fixed/41-remains-end-in-a-delete.py`). A machine's remains claim no revision for a leaf whose last writes they do not know to be committed, so a merge passed over every delete in that leaf. A key that they lack there is now in doubt. `--doubtful replace` removes it only if [the remains know of its delete](merges.md#two-histories), since the cluster's record may be the later.
 
 **Which clock a recovery reads.** It takes the earlier of its computer's and the machines' lower median, and waits for none. So it goes ahead only if both are fast, and if either is slow, it has the ceiling as before. A slow one matters only when every survivor has also missed a restore. The merge then lists the backup's later records as in doubt. We rejected a restore that waits until a quorum has its base, since two lost disks of three are that quorum. Sparing the base in a merge of the cluster's own backup would have left the case of any other backup open.
 

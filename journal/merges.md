@@ -42,9 +42,40 @@ All were rejected on paper.
 - We built a search for a backup's last point before the recovery, so that a backup which had gone on would not hide the lost writes. Its test showed that no backup can be continued past a recovery, and we deleted it.
 - A note for each key that a merge deletes would have pushed out the notes of clients' deletes, which later steps of the same merge need. The leader now notes each run of neighbours in a leaf as one range.
 
+## Two histories
+
+The rule above compares revisions as if there were one line of history. Four cases were left, and each showed on real processes at the first try.
+
+| Case | What happened | Test in `tests/known-issues/fixed` |
+|---|---|---|
+| All disks go back, and the backup is of what followed | If the backup was further on, the merge removed the record that only the survivor had. If it was behind, the merge passed over its put and its delete, and exited with 0. Nobody had named that half | `41-merge-of-a-rolled-back-history.py` |
+| Two members run on after the recovery | The merge kept what clients had written since, passed over the members' later put and delete, and exited with 0. A backup of those members did the same as their remains | `41-merge-of-a-majority-that-ran-on.py` |
+| Remains end in a delete | The key was listed, and `--doubtful replace` exited with 0 and kept it | `41-remains-end-in-a-delete.py` |
+| A deposed leader has logged a fill whose retry failed | The recovery stored its rows, and listed nothing | `412-recovery-stores-a-failed-batch.py` |
+
+The first two are one fault: two writes were ordered that were not known to be on one line. A merge orders two kinds of pair, and each now needs its evidence.
+
+- **The survivor and the backup** must have one *lineage* (`state/lineage.rs`). A group begins a new one when its term leaps, or when a voter claims an incarnation while a majority has claimed or is unproven. Nothing else can lose a committed write. It costs one log entry after a member's reboot or move, and up to ten bytes for each piece of a cursor.
+- **A client's write since the recovery and a lost write** are in order if the backup ended before the recovery began. A machine's remains cannot show when they ended, so there such a pair is always listed.
+
+Remains now list the deletes that their group has noted, with revisions. That tells a key which they deleted from one which never reached them, so `--doubtful replace` removes the first and keeps the second. Every fill in a survivor's uncommitted entries waits for the operator, as other conditional writes do.
+
+These options were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Compare the dates of receipts, which cursors already have | A date rises after any one reboot and spreads by handoffs, so on 300 machines most merges would doubt everything. It is also raised only on demand |
+| Begin a lineage when a majority has claimed | The second rolled-back member may claim much later, or never |
+| Leap revisions at each possible rollback, and compare only those that are close | Two histories that start from one image leap to about the same place |
+| A list of the breaks, with the revision of each | It would spare the doubts after a harmless power cut, but handoffs would spread a thousand entries through the cluster |
+| Date remains by the stamps of their last writes | The clock of suspended members stands still, so they would seem to have ended early |
+| Remove every listed key that remains lack | A member that lagged lacks keys that nobody deleted |
+| Mark only an add-only role's fills | A restore's fills are as conditional, since it falls back on puts that require absence. The mark would also need a new field in two protocols, which format 9 cannot have |
+
 ## What is left
 
-- If both copies of a group were rolled back and the backup is of that other history, a merge can remove a record that only the survivor had. It is in `replaced-ID`. The case of [bug 450](bug-450-merge-overwrites-a-later-write.md), in which the backup has an older record, is in doubt.
 - Format 9 cannot store a cutoff, so after a recovery there every difference is in doubt.
-- A fill counts as plain puts. If an add-only role's fill is replaced and its rows are then denied, a recovery from that leader stores them. To doubt all fills would list thousands of keys after any crash during an import, and `--doubtful drop` would then give up confirmed rows.
+- A power cut that loses nothing also begins a lineage, since no disk can tell it from a rollback. A backup that has not been continued since then has all its differences in doubt.
+- A recovery during an import lists the rows of its last batches, and needs `--doubtful keep`.
+- A backup of members that ran on is told from an earlier one by its computer's clock. It also has no trace of a delete, so it cannot dispute a key that a client has put since the recovery. Their remains need no clock, and have the delete.
 - Once a group has dropped notes of deletes from after the recovery, every key that it lacks is in doubt. Those notes have one bound for the whole group.

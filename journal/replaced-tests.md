@@ -1080,7 +1080,7 @@ Somebody who wrote none of them read every test, script and judge that was chang
 | The case of bug 458, and the check of `Reserve` across an upgrade | Both are back, with `49cb1986` as the old release |
 | That a point does not claim a corrected scan which expired unread. It still cannot before `upgrade finalize` | The same test, in format 9 |
 | That a dead elector holds up no drain was left only in format 9 | A twin in format 10 |
-| The audit no longer foretold a merge's exit code, and took `--doubtful replace` for whatever was listed | Before that word, each acknowledged key has its last value or was listed. That failed for one key in `remains-of-a-running-majority`, and is not demanded there: both of its puts came while members ran on after a false word (bug 17). The old merge would have exited with 1 for such a key |
+| The audit no longer foretold a merge's exit code, and took `--doubtful replace` for whatever was listed | Before that word, each acknowledged key has its last value or was listed. That failed for one key in `remains-of-a-running-majority`, whose puts both came while members ran on after a false word (bug 17). That story was exempt until [merges listed such keys](merges.md#two-histories) |
 | The merges of remains ignored their first exit code, and the revocation of a machine accepted any | They demand 1 just if keys are listed, and 0, or 4 naming only that machine |
 | The control of bug 452 would have given the operator's word for a plain put | It fails if that is asked for |
 | In `371 frozen-behind-a-proxy`, no Python client that had been served wrote any more | Such writes must end in time, as refused or unknown. A new client's must be refused |

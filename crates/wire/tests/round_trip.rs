@@ -183,7 +183,11 @@ fn outcome() -> impl Strategy<Value = Outcome> {
                     replaces_only_deleted: true,
                     last_delete: Revision(7),
                     index_switches: 3,
-                    forgotten: Some(rightlink_wire::Forgotten { changes: true, deletes: false }),
+                    forgotten: Some(rightlink_wire::Forgotten {
+                        changes: true,
+                        deletes: false,
+                        lineage: rightlink_wire::Lineage(n),
+                    }),
                 }),
                 replaced,
                 records,

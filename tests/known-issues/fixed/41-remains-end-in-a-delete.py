@@ -1,5 +1,5 @@
 """A delete is the last acknowledged write of two members, which return after a recovery. A merge of their remains must make it, or
-list its key.
+list its key, which `--doubtful replace` must then delete.
 
 With `control`, another leaf is written for two seconds after the delete.
 """
@@ -53,4 +53,9 @@ with Site() as site:
         show(merge)
     is_listed = any("backup: no record" in merge.stdout and merge.returncode == 1 for merge in merges)
     is_back = site.cli("get", KEY).returncode == 0
-    judge(is_back and not is_listed, "the deleted key is back, and no merge listed it", "the key was deleted or listed")
+    if is_back and not is_listed:
+        judge(True, "the deleted key is back, and no merge listed it")
+    for saved in glob.glob(f"{site.dir}/saved*/*"):
+        show(site.cli("restore", saved, "--merge", "--partial", "--doubtful", "replace"))
+    found = site.cli("get", KEY).returncode, site.count()
+    judge(found != (1, 39), f"after the operator's word, the lookup's exit code and the count were {found}")

@@ -32,7 +32,7 @@ def loss_command(r):
     return commands[0].split()
 
 
-def bring_back_remains(r, may_be_none=False, had_two_histories=False):
+def bring_back_remains(r, may_be_none=False):
     """Saves what `status` says that machines keep, and merges it. Every acknowledged key must then be there."""
     r.read_all()
     wanted = acknowledged_keys(r)
@@ -45,8 +45,7 @@ def bring_back_remains(r, may_be_none=False, had_two_histories=False):
     merges = {backup: r.run("restore", backup, "--merge", "--partial") for backup in glob.glob("remains*/*")}
     listed = {r.bound(name) for merged in merges.values() for name in re.findall(r"^In doubt: (\S+)", merged.stdout, re.M)}
     outdated = outdated_keys(r, dict(rows_of(r, "merged.rows")))
-    # While both histories took writes, the one that was given up may have had a key's last. A merge keeps the other's.
-    r.expect("D69", had_two_histories or outdated <= listed, "merges leave no key outdated that they do not list", sorted(outdated - listed)[:5])
+    r.expect("D69", outdated <= listed, "merges leave no key outdated that they do not list", sorted(outdated - listed)[:5])
     r.notes.append(f"the merges left {len(outdated):,} keys outdated, and listed {len(listed):,}")
     for backup, merged in merges.items():
         r.expect("D69", merged.returncode == int("In doubt" in merged.stdout), "a merge exits with 1 just if it lists keys", merged.stderr)
@@ -116,7 +115,7 @@ def remains_of_a_running_majority(r):
     sleep(3)
     r.heal()
     sleep(3)
-    bring_back_remains(r, had_two_histories=True)
+    bring_back_remains(r)
 
 
 @story(50, safe="D54 D56")

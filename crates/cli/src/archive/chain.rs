@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use rightlink_protocol::TimeOfDay;
-use rightlink_tree::{Fences, Key};
+use rightlink_tree::{Fences, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::condensed::Condensed;
@@ -130,6 +130,8 @@ pub struct Chain {
     pub(super) lows: Vec<Key>,
     /// A manifest of the first format does not say when its backup ended.
     pub(super) knows_its_end: bool,
+    /// See [`Start::deletes`](super::Start::deletes).
+    pub(super) deletes: Vec<(Fences, Revision)>,
     /// The full copy, or what pruning has made of it and the first links.
     pub base: Link,
     /// It has none if it is the full copy.
@@ -152,6 +154,7 @@ impl Chain {
             division: manifest.division(),
             lows: manifest.parts.iter().flatten().map(|part| part.fences.low.clone()).collect(),
             knows_its_end: manifest.start.is_some(),
+            deletes: manifest.start.iter().flat_map(|start| start.deletes.clone()).collect(),
             base: Link::of(manifest),
             base_name: listing.iter().copied().rfind(|name| matches!(name, Name::OldBase(_))),
             last: listed.fold(noted, u64::max),

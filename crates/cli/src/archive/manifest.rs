@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use rightlink_client::ScanKey;
 use rightlink_protocol::ClusterId;
-use rightlink_tree::{Fences, High, Key};
+use rightlink_tree::{Fences, High, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::removals::{Exceptions, Reported, Watch};
@@ -46,6 +46,9 @@ pub struct Start {
     pub exceptions: Option<Exceptions>,
     #[serde(skip)]
     pub revocations: Revocations,
+    /// A machine's remains list the deletes that they know of, each with its revision.
+    #[serde(skip)]
+    pub deletes: Vec<(Fences, Revision)>,
 }
 
 impl Start {
@@ -61,6 +64,7 @@ impl Start {
             is_resumed: false,
             exceptions: None,
             revocations: Revocations::default(),
+            deletes: Vec::new(),
         }
     }
 }

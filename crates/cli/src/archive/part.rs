@@ -43,6 +43,9 @@ pub struct Reading {
     /// Pages that were read after a delete among their keys, each with the revision that follows the last of those. Also
     /// those for which the backup had no place in the feed, each with its own.
     pub after_deletes: Vec<(Fences, Revision)>,
+    /// Pages that have another lineage than the backup's place in the feed. They come last in the appendix.
+    #[serde(skip)]
+    pub strays: Vec<Fences>,
 }
 
 /// A part as it is in its file.

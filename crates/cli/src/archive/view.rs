@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
+use rightlink_wire::Lineage;
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
@@ -147,6 +148,7 @@ pub struct Stack {
     cursor: Option<Cursor>,
     pub layers: Vec<Layer>,
     removals: Removals,
+    deletes: Vec<(Fences, Revision)>,
 }
 
 impl Stack {
@@ -166,6 +168,7 @@ impl Stack {
             cursor: Cursor::decode(&last.cursor).ok(),
             layers,
             removals: Removals::new(&chain.base, links),
+            deletes: chain.deletes.clone(),
         })
     }
 
@@ -173,6 +176,11 @@ impl Stack {
     pub fn ranges(&self) -> Vec<Fences> {
         let parts = self.layers[0].parts().iter().filter_map(|part| part.entry.fences.intersect(&self.keys));
         divide(parts.collect(), &layers::cuts(&self.layers[1..]))
+    }
+
+    /// Whether it was read from one machine's disk, which gives no receipts.
+    fn is_of_remains(&self) -> bool {
+        self.cursor.as_ref().is_some_and(|cursor| cursor.receipts().next().is_none())
     }
 
     pub fn read(&self, range: &Fences) -> Result<Part> {
@@ -307,10 +315,27 @@ impl View {
     }
 
     /// Whether a key that it lacks must have been deleted, if it once had a record. It need not if a leaf was given up, or if it was
-    /// read from one machine's disk, which gives no receipts and may have had another history.
+    /// read from one machine's disk, which may have had another history.
     pub fn lacks_only_deleted(&self, key: &[u8]) -> bool {
-        let Stack { cursor, claim, .. } = self.stack_at(key);
-        cursor.iter().flat_map(Cursor::receipts).next().is_some() && !claim.exceptions.has_given_up
+        let stack = self.stack_at(key);
+        stack.cursor.is_some() && !stack.is_of_remains() && !stack.claim.exceptions.has_given_up
+    }
+
+    /// Returns the lineage of a key of its ranges. It is the same throughout each range that has one [bound](View::complete_below_in).
+    pub fn lineage(&self, key: &[u8]) -> Lineage {
+        let cursor = self.stack_at(key).cursor.as_ref();
+        cursor.map_or(Lineage::UNKNOWN, |cursor| cursor.lineage(&Fences::new(key, Some(&Key::after(key)))))
+    }
+
+    /// Whether it may have a write of this key from after `time`. Nothing shows when a machine's remains took their last.
+    pub fn may_have_write_after(&self, time: TimeOfDay, key: &[u8]) -> bool {
+        let stack = self.stack_at(key);
+        stack.is_of_remains() || stack.claim.point.ended >= SystemTime::UNIX_EPOCH + time.since_1970()
+    }
+
+    /// Returns the deletes that a machine's remains know of in one of its ranges, each with its revision.
+    pub fn deletes(&self, range: &Fences) -> impl Iterator<Item = &(Fences, Revision)> {
+        self.stack_of(range).deletes.iter().filter(|(keys, _)| keys.overlaps(range))
     }
 
     /// Whether a key that it lacks may have been deleted at any revision. That is so where a machine's remains had writes that were

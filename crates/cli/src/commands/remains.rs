@@ -14,7 +14,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, Positio
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
 use rightlink_tree::{Fences, GroupId, Key, Revision, RowsBuilder, Version};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, Lineage};
 
 use super::vouch::{ask_status, identify, with_further_shards};
 use crate::archive::layers::part_of;
@@ -149,6 +149,8 @@ struct Copied {
     parts: Vec<Entry>,
     /// The keys that have just the committed writes up to a revision.
     places: Vec<(Fences, Revision)>,
+    lineage: Lineage,
+    deletes: Vec<(Fences, Revision)>,
     /// The leaves that could not be read whole.
     unreadable: Vec<Fences>,
     /// The disk delivered what is sound of all those leaves.
@@ -165,10 +167,12 @@ impl Replica<'_> {
             return Err(Exit::BadInput
                 .because(format!("{} already holds `{name}`. Choose another directory.", dir.display())));
         }
-        let Copied { parts, places, unreadable, is_responsive } = self.copy(&archive, origin).await?;
+        let Copied { parts, places, lineage, deletes, unreadable, is_responsive } =
+            self.copy(&archive, origin).await?;
         let mut cursor = Cursor::new(&[], None);
         places.iter().for_each(|(keys, complete_to)| cursor.skip_to(keys, complete_to.next()));
-        let start = Start::new(Fences::all(), cursor.encode(), SystemTime::now(), None);
+        cursor.set_lineage(&Fences::all(), lineage);
+        let start = Start { deletes, ..Start::new(Fences::all(), cursor.encode(), SystemTime::now(), None) };
         archive.write_manifest(&Manifest { origin, parts: Some(parts), start: Some(start) })?;
         let parts = archive.finished()?.parts.unwrap_or_default();
         parts
@@ -195,6 +199,7 @@ impl Replica<'_> {
         let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
         let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
         let (mut is_responsive, mut places) = (true, Vec::<(Fences, Revision)>::new());
+        let (mut lineage, mut deletes) = (None, Vec::new());
         while let Some(from) = cursor {
             let RecoveryReply::Remnants { mut remnants, unreadable: damaged, next } =
                 self.read(&from).await?
@@ -208,7 +213,9 @@ impl Replica<'_> {
             remnants.sort_by(|one, other| one.fences.low.cmp(&other.fences.low));
             for Remnant { fences, records, ext, .. } in remnants {
                 // A merge must not go by the revision of a write that may never have been committed.
-                let Cutoff { complete_to, newest } = ext.cutoff.unwrap_or_default();
+                let Cutoff { complete_to, newest, lineage: of_leaf } = ext.cutoff.unwrap_or_default();
+                lineage = lineage.or(of_leaf);
+                deletes.extend(ext.deletes);
                 if ext.cutoff.is_some() && newest == complete_to {
                     match places.last_mut() {
                         Some((keys, own)) if *own == newest && keys.high.is(&fences.low) => {
@@ -239,7 +246,7 @@ impl Replica<'_> {
             cursor = next;
         }
         parts.extend(open.map(|part| archive.write_part(0, &part)).transpose()?.map(|part| part.entry));
-        Ok(Copied { parts, places, unreadable, is_responsive })
+        Ok(Copied { parts, places, lineage: lineage.unwrap_or_default(), deletes, unreadable, is_responsive })
     }
 
     /// Adds to `remnants` the writes that lie beside the damaged pages of a leaf.

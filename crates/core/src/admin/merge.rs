@@ -1,7 +1,10 @@
 //! What a merge of a backup asks of a group whose keys a recovery has rebuilt. All of it needs format 10.
 
 use rightlink_tree::{Fences, Records, Revision};
+use rightlink_wire::Lineage;
 use serde::{Deserialize, Serialize};
+
+use crate::TimeOfDay;
 
 /// Which writes of a lost history some keys have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,6 +13,8 @@ pub struct Cutoff {
     pub complete_to: Revision,
     /// They have none above this one. Of those in between they may have any, and also some that were never committed.
     pub newest: Revision,
+    /// The line of history that those revisions are on. There is none until the keys have some of it.
+    pub lineage: Option<Lineage>,
 }
 
 /// What a group knows of keys that a recovery has rebuilt. It says nothing of one that a client has written or deleted since.
@@ -20,6 +25,8 @@ pub struct Rebuilt {
     pub resumed_at: Revision,
     /// An earlier recovery may have lost writes below this revision, whatever the cutoff says.
     pub earlier_loss_below: Revision,
+    /// No client has written the keys since the recovery and before this time.
+    pub began: TimeOfDay,
 }
 
 /// Neighbouring keys of which a group knows the same.

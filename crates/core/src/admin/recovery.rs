@@ -261,6 +261,8 @@ extension! {
     pub struct RemnantExt for Remnant {
         /// It has this from format 10 on.
         1 => pub cutoff: Option<Cutoff>,
+        /// If it is read to be saved: the deletes that clients are known to have made among its keys, each with its revision.
+        2 => pub deletes: Vec<(Fences, rightlink_tree::Revision)>,
     }
 }
 

@@ -314,10 +314,16 @@ impl Replicas {
     /// Brings the replica of a lost group up to date from the stashes, before a recovery reads it.
     pub fn prepare_salvage(&mut self, group: GroupId, env: &mut Env) {
         if env.roster.is_salvaging(group) && self.get_mut(group).is_some_and(|own| own.begin_salvage(env)) {
-            let later = self.iter().flat_map(|stash| stash.leaves_later_than(&self.by_group[&group]));
-            let later = Vec::from_iter(later.cloned());
-            let nodes = &mut self.get_mut(group).expect("it was just seen").state_mut().nodes;
-            later.iter().for_each(|leaf| recover::lay_over(leaf, nodes));
+            let later = Vec::from_iter(self.iter().flat_map(|stash| {
+                stash.leaves_later_than(&self.by_group[&group]).map(|leaf| (leaf.clone(), stash.lineage()))
+            }));
+            let state = self.get_mut(group).expect("it was just seen").state_mut();
+            for (leaf, lineage) in later {
+                recover::lay_over(&leaf, &mut state.nodes);
+                if lineage != state.ledger.ext.descent.lineage() {
+                    state.ledger.ext.descent.forget();
+                }
+            }
         }
     }
 

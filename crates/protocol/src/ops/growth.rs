@@ -65,6 +65,7 @@ impl Command<'_> {
             | Command::Resume(_)
             | Command::Probe
             | Command::RaiseDate(..)
+            | Command::NoteMembers(_)
             | Command::Activate(_)
             | Command::Revoked(_)
             | Command::AdvanceRevisions(_) => Growth::Slight,

@@ -120,6 +120,8 @@ pub enum Command<'a> {
     Proxied(#[serde(borrow)] LoggedWrite<'a>, bool, WriteDigest),
     /// Needs format 10.
     Mend(Mending),
+    /// Needs format 10.
+    NoteMembers(Box<crate::state::Members>),
 }
 
 #[cfg(test)]
@@ -211,6 +213,10 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
         Command::Revert(reversion) => recover::revert(reversion, at, state),
         Command::Mend(mending) => mend::apply(&mending, at, state),
+        Command::NoteMembers(members) => {
+            state.ledger.ext.descent.apply(*members);
+            Applied::Nothing
+        }
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Activate(format) => activate::apply(format, state),
         Command::RaiseDate(now, incarnations) => {

@@ -4,8 +4,15 @@
 //! revision it has every put and delete. The cluster knows the same of what it has salvaged, as a [`Cutoff`]. So the two can be compared,
 //! except between the bounds of the cutoff: a survivor's last entries may never have been committed, and their revisions may then have
 //! gone to other writes. Each merge raises the cutoff, so a merge of an earlier backup undoes nothing.
+//!
+//! All of that holds on one line of history, and no further. Two writes that are on different lines are in doubt:
+//!
+//! - The survivor and the backup are on one line if they have the same [`Lineage`].
+//! - A client's write since the recovery follows the backup's if that ended before the recovery began. Otherwise the lost history may
+//!   have run on beside the new one.
 
 use rightlink_tree::Revision;
+use rightlink_wire::Lineage;
 
 use crate::admin::merge::{Cutoff, Rebuilt};
 
@@ -30,6 +37,28 @@ pub struct Theirs {
     pub is_spared: bool,
     /// The backup has every put and delete of the key up to this revision.
     pub complete_to: Revision,
+    pub lineage: Lineage,
+    /// If it has no record, the revision of a delete that it knows of.
+    pub deleted_at: Option<Revision>,
+    /// It may have writes that were made after the recovery began.
+    pub may_have_run_on: bool,
+}
+
+impl Theirs {
+    /// Whether it knows of a put or a delete of the lost history that the salvaged keys may lack.
+    pub fn may_have_lost_write(&self, rebuilt: &Rebuilt) -> bool {
+        let is_covered = |revision| {
+            is_comparable(self.lineage, rebuilt)
+                && revision != Revision::NONE
+                && revision <= rebuilt.cutoff.complete_to
+        };
+        self.record.or(self.deleted_at).is_some_and(|at| at < rebuilt.resumed_at && !is_covered(at))
+    }
+}
+
+/// Whether the revisions of a backup of this lineage can be compared with the cutoff.
+pub fn is_comparable(lineage: Lineage, rebuilt: &Rebuilt) -> bool {
+    rebuilt.cutoff.lineage.is_none_or(|own| own == lineage && own != Lineage::UNKNOWN)
 }
 
 /// Which of the two is the later.
@@ -48,11 +77,14 @@ pub fn lost_history_in(complete_to: Revision, rebuilt: &Rebuilt) -> Revision {
 
 /// Compares the two. The backup must be of this cluster, or of the one from which it was forked.
 pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
-    let &Rebuilt { cutoff: Cutoff { complete_to, newest }, resumed_at, earlier_loss_below } = rebuilt;
+    let &Rebuilt { cutoff: Cutoff { complete_to, newest, .. }, resumed_at, earlier_loss_below, .. } = rebuilt;
     let read_to = lost_history_in(theirs.complete_to, rebuilt);
     let known_to = read_to.max(theirs.record.unwrap_or_default());
     let has_seen_all = known_to >= newest && known_to > complete_to;
     let later = match (ours, theirs.record) {
+        (Ours::Changed, _) if theirs.may_have_run_on && theirs.may_have_lost_write(rebuilt) => {
+            return Later::InDoubt;
+        }
         (Ours::Changed, _) => return Later::Ours,
         (_, None) if read_to == Revision::NONE => return Later::Ours,
         (Ours::Unexplained, _) => return Later::InDoubt,
@@ -60,7 +92,8 @@ pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
         (_, Some(revision)) if revision >= resumed_at => {
             return if revision.is_of_salvage() { Later::Ours } else { Later::InDoubt };
         }
-        // To add it destroys nothing, even if the backup is of another history.
+        _ if !is_comparable(theirs.lineage, rebuilt) => Later::InDoubt,
+        // To add it destroys nothing.
         (Ours::Absent, Some(Revision::NONE)) if has_seen_all => Later::Theirs,
         (_, Some(Revision::NONE)) => Later::InDoubt,
         (Ours::Absent, _) if theirs.is_spared => {
@@ -94,11 +127,21 @@ pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
 
 /// Returns the cutoff of keys into which a backup has been merged that is `complete_to` this revision, and whose records that they now have
 /// reach the revision `taken`. It `is_settled` if none of them is left in doubt.
-pub fn cutoff_after(rebuilt: &Rebuilt, complete_to: Revision, taken: Revision, is_settled: bool) -> Cutoff {
+pub fn cutoff_after(
+    rebuilt: &Rebuilt,
+    (lineage, complete_to): (Lineage, Revision),
+    taken: Revision,
+    is_settled: bool,
+) -> Cutoff {
     let (read_to, was) = (lost_history_in(complete_to, rebuilt), rebuilt.cutoff);
+    let newest = was.newest.max(taken);
+    if !is_comparable(lineage, rebuilt) {
+        return Cutoff { newest, ..was };
+    }
     Cutoff {
         complete_to: if is_settled { was.complete_to.max(read_to) } else { was.complete_to },
-        newest: was.newest.max(read_to).max(taken),
+        newest: newest.max(read_to),
+        lineage: if read_to.max(taken) == Revision::NONE { was.lineage } else { Some(lineage) },
     }
 }
 
@@ -109,6 +152,16 @@ mod tests {
     type Value = Option<u8>;
     const VALUES: [Value; 3] = [None, Some(1), Some(2)];
     const RESUMED_AT: Revision = Revision(100);
+
+    fn backup(record: Option<Revision>, complete_to: Revision) -> Theirs {
+        let lineage = Lineage::FIRST;
+        Theirs { record, is_spared: false, complete_to, lineage, deleted_at: None, may_have_run_on: false }
+    }
+
+    fn salvage(complete_to: Revision, newest: Revision, earlier_loss_below: Revision) -> Rebuilt {
+        let cutoff = Cutoff { complete_to, newest, lineage: Some(Lineage::FIRST) };
+        Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below, began: Default::default() }
+    }
 
     /// One key of a cluster after a recovery.
     #[derive(Clone, Copy, Debug)]
@@ -128,13 +181,14 @@ mod tests {
                 Some(_) => Ours::Salvaged,
                 None => Ours::Absent,
             };
-            let theirs = Theirs { record, is_spared: false, complete_to };
+            let theirs = backup(record, complete_to);
             let later = if self.value == log[has] { Later::Ours } else { judge(ours, theirs, &self.rebuilt) };
             let taken = record.filter(|_| later != Later::InDoubt).unwrap_or_default();
             if later == Later::Theirs {
                 self.value = log[has];
             }
-            self.rebuilt.cutoff = cutoff_after(&self.rebuilt, complete_to, taken, later != Later::InDoubt);
+            self.rebuilt.cutoff =
+                cutoff_after(&self.rebuilt, (theirs.lineage, complete_to), taken, later != Later::InDoubt);
             later == Later::InDoubt
         }
     }
@@ -164,8 +218,7 @@ mod tests {
         for (log, (known, has)) in logs().flat_map(|log| spans().map(move |span| (log, span))) {
             for stray in strays.clone().filter(|stray| stray.is_none_or(|(at, _)| at > revision_of(has))) {
                 let (newest, value) = stray.unwrap_or((revision_of(has), log[has]));
-                let cutoff = Cutoff { complete_to: revision_of(known), newest };
-                let rebuilt = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision::NONE };
+                let rebuilt = salvage(revision_of(known), newest, Revision::NONE);
                 for (one, other) in spans().flat_map(|one| spans().map(move |other| (one, other))) {
                     for write in writes.clone() {
                         let (mut key, mut is_in_doubt) = (Key { value, rebuilt, is_changed: false }, false);
@@ -200,17 +253,45 @@ mod tests {
     }
 
     #[test]
+    fn no_revision_of_another_lineage_decides_a_key_or_moves_the_cutoff() {
+        let rebuilt = salvage(Revision(40), Revision(40), Revision::NONE);
+        for (lineage, complete_to) in [Lineage::UNKNOWN, Lineage(9)].into_iter().zip([30, 70].map(Revision)) {
+            for (ours, record) in
+                [(Ours::Salvaged, None), (Ours::Salvaged, Some(30)), (Ours::Absent, Some(30))]
+            {
+                let theirs = Theirs { lineage, ..backup(record.map(Revision), complete_to) };
+                assert_eq!(judge(ours, theirs, &rebuilt), Later::InDoubt);
+            }
+            assert_eq!(cutoff_after(&rebuilt, (lineage, complete_to), Revision::NONE, true), rebuilt.cutoff);
+        }
+    }
+
+    #[test]
+    fn a_clients_write_is_in_doubt_only_beside_a_lost_one_that_may_have_followed_it() {
+        let rebuilt = salvage(Revision(40), Revision(40), Revision::NONE);
+        let judge = |record: Option<u64>, deleted_at: Option<u64>, may_have_run_on| {
+            let (record, deleted_at) = (record.map(Revision), deleted_at.map(Revision));
+            let theirs = Theirs { deleted_at, may_have_run_on, ..backup(record, Revision(70)) };
+            judge(Ours::Changed, theirs, &rebuilt)
+        };
+        for (record, deleted_at) in [(Some(50), None), (Some(0), None), (None, Some(50))] {
+            assert_eq!(judge(record, deleted_at, true), Later::InDoubt);
+            assert_eq!(judge(record, deleted_at, false), Later::Ours);
+        }
+        for (record, deleted_at) in [(Some(40), None), (Some(150), None), (None, Some(40)), (None, None)] {
+            assert_eq!(judge(record, deleted_at, true), Later::Ours);
+        }
+    }
+
+    #[test]
     fn what_an_earlier_or_a_later_loss_may_have_taken_is_in_doubt() {
-        let cutoff = Cutoff { complete_to: Revision(60), newest: Revision(60) };
         // A fork or a restore has raised the base past the counter of a survivor that took no write afterwards.
-        let idle = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision(80) };
-        let lost_first = Theirs { record: Some(Revision(30)), is_spared: false, complete_to: Revision(40) };
+        let idle = salvage(Revision(60), Revision(60), Revision(80));
+        let lost_first = backup(Some(Revision(30)), Revision(40));
         assert_eq!(judge(Ours::Absent, lost_first, &idle), Later::InDoubt);
-        let rebuilt = Rebuilt { cutoff, resumed_at: RESUMED_AT, earlier_loss_below: Revision(50) };
+        let rebuilt = salvage(Revision(60), Revision(60), Revision(50));
         let judge = |ours, record: Option<u64>, complete_to| {
-            let theirs =
-                Theirs { record: record.map(Revision), is_spared: false, complete_to: Revision(complete_to) };
-            judge(ours, theirs, &rebuilt)
+            judge(ours, backup(record.map(Revision), Revision(complete_to)), &rebuilt)
         };
         assert_eq!(judge(Ours::Salvaged, Some(30), 40), Later::InDoubt);
         assert_eq!(judge(Ours::Salvaged, Some(53), 55), Later::Ours);

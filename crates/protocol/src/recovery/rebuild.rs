@@ -15,11 +15,11 @@ use super::salvage::{Salvage, SalvagedLeaf, Source, TIME_TO_REREAD};
 use super::{
     Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
 };
-use crate::Format;
 use crate::admin::merge::{Cutoff, Rebuilt};
 use crate::admin::recovery::overhead;
 use crate::admin::{AdminReply, AdminRequest, Position};
 use crate::roster::{Finding, Ranges, Recovery, Roster};
+use crate::{Format, TimeOfDay};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -42,6 +42,7 @@ pub struct Rebuild<'a> {
     /// The operator gives up the leaves that an earlier run has reported as unreadable, if they still are.
     pub may_give_up: bool,
     pub fanout: usize,
+    pub began: TimeOfDay,
     pub piece_bytes: usize,
 }
 
@@ -343,12 +344,16 @@ impl Rebuild<'_> {
         let [before, now] = self.rosters;
         let resumed_at = now.revision_base();
         // Damaged pages may have had any write.
-        let cutoff = cutoff.unwrap_or(Cutoff { complete_to: Revision::NONE, newest: resumed_at });
+        let cutoff = cutoff.unwrap_or(Cutoff { newest: resumed_at, ..Cutoff::default() });
         let has_lost_before = before.was_at_risk(keys)
             || self.recovery.successors.iter().any(|group| self.recovery.lost.contains(group));
         let earlier_loss_below = if has_lost_before { before.revision_base() } else { Revision::NONE };
-        leaf.ext.rebuilt =
-            (now.format() >= Format::V10).then_some(Rebuilt { cutoff, resumed_at, earlier_loss_below });
+        leaf.ext.rebuilt = (now.format() >= Format::V10).then_some(Rebuilt {
+            cutoff,
+            resumed_at,
+            earlier_loss_below,
+            began: self.began,
+        });
         leaf
     }
 

@@ -72,6 +72,8 @@ impl Run {
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
         sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         self.note_salvage(&recovery, &sources, endings).await?;
+        let mut clocks = Vec::from_iter(self.view.answering.values().map(|status| status.time_of_day));
+        clocks.sort();
         let rebuild = Rebuild {
             link: &self.link,
             machines: &self.machines,
@@ -82,6 +84,7 @@ impl Run {
             may_give_up: self.waivers.unreadable,
             fanout: roster.settings.fanout as usize,
             piece_bytes: self.piece_bytes,
+            began: clocks[(clocks.len() - 1) / 2],
         };
         rebuild.fill_every_level(&sources, self.view.root_level()).await?;
         self.conclude().await

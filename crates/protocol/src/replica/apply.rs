@@ -90,7 +90,7 @@ pub fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&
         ops::prefetch(&commands, &mut core.state);
         for command in commands.drain(..) {
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
-            core.has_new_condition |= matches!(&command, Command::Logged(write) if write.is_conditional);
+            core.has_new_condition |= matches!(&command, Command::Logged(write) if write.may_have_failed());
             let last_revision = core.state.ledger.last_revision();
             let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));
             // A planted bug must do its harm, since it is there to show that the simulator's own judges notice.

@@ -8,6 +8,7 @@ pub(crate) mod handoffs;
 mod incoming;
 mod index;
 pub(crate) mod leaves;
+mod lineage;
 mod progress;
 mod rebuilt;
 mod removals;
@@ -28,6 +29,7 @@ pub use self::leaves::node::{
 };
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::view::{Source, View};
+pub use self::lineage::{Descent, Members};
 pub use self::progress::Progress;
 pub use self::rebuilt::RebuiltRanges;
 pub use self::removals::{Cause, PassedNotes, RemovalNotes};
@@ -87,6 +89,7 @@ extension! {
         40 => pub rebuilt: RebuiltRanges,
         /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
         41 => pub committed: Option<(Index, Revision)>,
+        42 => pub descent: Descent,
     }
 }
 
@@ -102,8 +105,9 @@ const _: fn(GroupMeta) = |ledger| {
         removals,
         rebuilt,
         committed,
+        descent,
     } = ext;
-    let _travels = (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt);
+    let _travels = (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent);
     let _stays = (handoffs, incoming, roster, partial_reversion, format, committed);
 };
 

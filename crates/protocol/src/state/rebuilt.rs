@@ -86,8 +86,14 @@ mod tests {
     use crate::admin::merge::Cutoff;
 
     fn rebuilt(complete_to: u64) -> Rebuilt {
-        let cutoff = Cutoff { complete_to: Revision(complete_to), newest: Revision(complete_to) };
-        Rebuilt { cutoff, resumed_at: Revision(1 << 60), earlier_loss_below: Revision::NONE }
+        let cutoff =
+            Cutoff { complete_to: Revision(complete_to), newest: Revision(complete_to), lineage: None };
+        Rebuilt {
+            cutoff,
+            resumed_at: Revision(1 << 60),
+            earlier_loss_below: Revision::NONE,
+            began: Default::default(),
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use rightlink_tree::{GroupId, Records, Revision};
 
 use super::response::{fences_from_proto, fences_to_proto};
-use crate::{ChangePage, Changes, Epoch, Forgotten, Removals, Scan, WireError, proto};
+use crate::{ChangePage, Changes, Epoch, Forgotten, Lineage, Removals, Scan, WireError, proto};
 
 impl From<Changes> for proto::Changes {
     fn from(Changes { scan, since, steps, cluster }: Changes) -> proto::Changes {
@@ -66,9 +66,11 @@ impl From<Removals> for proto::Removals {
             given_up: removals.given_up.iter().map(fences_to_proto).collect(),
             replaces_only_deleted: removals.replaces_only_deleted,
             last_delete: removals.last_delete.0,
-            forgotten: removals
-                .forgotten
-                .map(|Forgotten { changes, deletes }| proto::Forgotten { changes, deletes }),
+            forgotten: removals.forgotten.map(|Forgotten { changes, deletes, lineage }| proto::Forgotten {
+                changes,
+                deletes,
+                lineage: lineage.0,
+            }),
             index_switches: removals.index_switches,
         }
     }
@@ -83,9 +85,11 @@ impl From<proto::Removals> for Removals {
             given_up: removals.given_up.into_iter().map(fences_from_proto).collect(),
             replaces_only_deleted: removals.replaces_only_deleted,
             last_delete: Revision(removals.last_delete),
-            forgotten: removals
-                .forgotten
-                .map(|proto::Forgotten { changes, deletes }| Forgotten { changes, deletes }),
+            forgotten: removals.forgotten.map(|proto::Forgotten { changes, deletes, lineage }| Forgotten {
+                changes,
+                deletes,
+                lineage: Lineage(lineage),
+            }),
             index_switches: removals.index_switches,
         }
     }

@@ -118,6 +118,19 @@ pub struct Forgotten {
     pub changes: bool,
     /// Some deletes may be missing from [`Removals::deleted`]. The page still replaces their ranges.
     pub deletes: bool,
+    /// Unless this is the same in two pages, the keys may have gone back in between.
+    pub lineage: Lineage,
+}
+
+/// Names a line of history. Revisions say which of two states of a key is the later only if those have one lineage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lineage(pub u64);
+
+impl Lineage {
+    /// It is the default, and no other state is known to share it.
+    pub const UNKNOWN: Lineage = Lineage(0);
+    /// That of keys whose groups can never have gone back.
+    pub const FIRST: Lineage = Lineage(1);
 }
 
 impl Removals {
@@ -137,6 +150,10 @@ impl ChangePage {
     /// Returns each record's key, value and revision, in key order.
     pub fn entries(&self) -> impl Iterator<Item = (&[u8], &[u8], Revision)> {
         self.records.iter().filter_map(|record| Some((record.key, record.value?, record.public_revision())))
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        self.removals.as_ref().and_then(|it| it.forgotten).map_or(Lineage::UNKNOWN, |it| it.lineage)
     }
 
     /// Returns the replaced ranges in which records are left.

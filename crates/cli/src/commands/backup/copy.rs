@@ -80,7 +80,7 @@ impl Copier<'_> {
     /// The part's high key is the scan's cursor, so a part never claims a key that was not read.
     async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, Reading, High)> {
         let (mut scan, mut pages, mut revisions, mut bytes) = (Scan::of(range), Vec::new(), Vec::new(), 0);
-        let mut reading = Reading { is_reported: true, after_deletes: Vec::new() };
+        let mut reading = Reading { is_reported: true, ..Reading::default() };
         let (high, next) = loop {
             let Some(page) = self.read_page(client, &scan).await? else {
                 break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
@@ -88,6 +88,9 @@ impl Copier<'_> {
             let last_delete = page.removals.as_ref().map(|it| it.last_delete.min(page.next_revision));
             reading.is_reported &= last_delete.is_some();
             let keys = page.covered(&Fences::new(&scan.from, scan.to.as_deref()));
+            if self.cursor.lineage(&keys) != page.lineage() {
+                reading.strays.push(keys.clone());
+            }
             if !self.cursor.knows_place(&keys) {
                 // They were down as the backup began. Its first increment would ask for changes that have long expired.
                 reading.after_deletes.push((keys, page.next_revision));

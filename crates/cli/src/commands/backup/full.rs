@@ -221,6 +221,9 @@ fn conclude(mut start: Start, readings: &[Reading], origin: Origin) -> Result<St
     for (keys, since) in readings.iter().flat_map(|reading| &reading.after_deletes) {
         cursor.skip_to(keys, *since);
     }
+    for keys in readings.iter().flat_map(|reading| &reading.strays) {
+        cursor.set_lineage(keys, rightlink_wire::Lineage::UNKNOWN);
+    }
     start.cursor = cursor.encode();
     if readings.iter().all(|reading| reading.is_reported) {
         let expired_before = origin.retention.map(|span| wall_clock::now().earlier_by(span));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use rightlink_tree::{Fences, High, Key, Revision};
-use rightlink_wire::{ChangePage, Changes, Epoch, Receipt, Scan, Seen};
+use rightlink_wire::{ChangePage, Changes, Epoch, Lineage, Receipt, Scan, Seen};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,6 +34,9 @@ struct Piece {
     /// That of the last page which covered these keys. If its group goes back in time, it gives out revisions that this
     /// reader would skip, so it must refuse the reader.
     receipt: Option<Receipt>,
+    /// That of the same page. It is encoded after the fields that earlier releases read.
+    #[serde(skip)]
+    lineage: Lineage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +57,7 @@ impl Cursor {
     /// Returns a cursor with which a feed sends nothing, and only finds where each key's changes have got to.
     pub fn past_all(from: &[u8], to: Option<&[u8]>) -> Cursor {
         Cursor {
-            pieces: [(from.into(), Piece { since: NEVER, receipt: None })].into(),
+            pieces: [(from.into(), Piece { since: NEVER, ..Piece::default() })].into(),
             ..Cursor::new(from, to)
         }
     }
@@ -73,16 +76,27 @@ impl Cursor {
 
     /// Has the changes of these keys from `since` on sent again.
     pub fn go_back_to(&mut self, keys: &Fences, since: Revision) {
-        self.change_since(keys, |own| own.min(since));
+        self.change(keys, |own| Piece { since: own.since.min(since), ..own });
     }
 
     /// Notes that the reader has seen every change of these keys before `since` by other means.
     pub fn skip_to(&mut self, keys: &Fences, since: Revision) {
-        self.change_since(keys, |own| own.max(since));
+        self.change(keys, |own| Piece { since: own.since.max(since), ..own });
     }
 
-    fn change_since(&mut self, keys: &Fences, change: impl Fn(Revision) -> Revision) {
-        if self.divide(keys).iter().all(|(_, piece)| change(piece.since) == piece.since) {
+    /// Notes that what the reader has of these keys is of this lineage.
+    pub fn set_lineage(&mut self, keys: &Fences, lineage: Lineage) {
+        self.change(keys, |own| Piece { lineage, ..own });
+    }
+
+    /// Returns the lineage of what the reader has of these keys, which is unknown if they have several.
+    pub fn lineage(&self, keys: &Fences) -> Lineage {
+        let lineages = self.divide(keys).into_iter().map(|(_, piece)| piece.lineage);
+        lineages.reduce(|one, next| if one == next { one } else { Lineage::UNKNOWN }).unwrap_or_default()
+    }
+
+    fn change(&mut self, keys: &Fences, change: impl Fn(Piece) -> Piece) {
+        if self.divide(keys).iter().all(|(_, piece)| change(*piece) == *piece) {
             return;
         }
         let Some(keys) = keys.intersect(&self.range) else { return };
@@ -90,7 +104,7 @@ impl Cursor {
             self.pieces.insert(bound.clone(), self.piece_at(bound));
         }
         let pieces = self.pieces.range_mut::<Key, _>(&keys.low..).take_while(|(low, _)| keys.contains(low));
-        pieces.for_each(|(_, piece)| piece.since = change(piece.since));
+        pieces.for_each(|(_, piece)| *piece = change(*piece));
     }
 
     /// Returns the least revision that the reader has yet to see, for each part of these keys.
@@ -134,16 +148,21 @@ impl Cursor {
     pub fn encode(&self) -> Vec<u8> {
         let fields = (&self.range, self.epoch, &self.pieces);
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
-        // Earlier releases pass over this, and write none.
-        if self.index_switches > 0 {
+        // Earlier releases pass over these, and write none.
+        let lineages = Vec::from_iter(self.pieces.values().map(|piece| piece.lineage));
+        let has_lineages = lineages.iter().any(|&lineage| lineage != Lineage::UNKNOWN);
+        if self.index_switches > 0 || has_lineages {
             bytes.extend(self.index_switches.to_be_bytes());
+        }
+        if has_lineages {
+            bytes = postcard::to_extend(&lineages, bytes).expect("they are numbers");
         }
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
         bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Cursor, DamagedCursor> {
-        let ((range, epoch, pieces), rest): ((Fences, _, BTreeMap<Key, Piece>), _) = bytes
+        let ((range, epoch, mut pieces), rest): ((Fences, _, BTreeMap<Key, Piece>), _) = bytes
             .split_last_chunk()
             .filter(|(contents, checksum)| xxh3_64(contents).to_be_bytes() == **checksum)
             .and_then(|(contents, _)| postcard::take_from_bytes(contents.strip_prefix(MAGIC)?).ok())
@@ -151,6 +170,11 @@ impl Cursor {
         let tiles =
             pieces.keys().next() == Some(&range.low) && pieces.keys().skip(1).all(|low| range.contains(low));
         let index_switches = rest.first_chunk().copied().map_or(0, u32::from_be_bytes);
+        let lineages: Vec<Lineage> = match rest.get(size_of::<u32>()..) {
+            None | Some([]) => Vec::new(),
+            Some(rest) => postcard::from_bytes(rest).map_err(|_| DamagedCursor)?,
+        };
+        pieces.values_mut().zip(lineages).for_each(|(piece, lineage)| piece.lineage = lineage);
         tiles.then_some(Cursor { range, epoch, pieces, index_switches }).ok_or(DamagedCursor)
     }
 
@@ -237,7 +261,7 @@ impl Cursor {
         for low in self.pieces_inside(keys).map(|(low, _)| low.clone()).collect::<Vec<_>>() {
             self.pieces.remove(&low);
         }
-        let piece = Piece { since: page.next_revision, receipt };
+        let piece = Piece { since: page.next_revision, receipt, lineage: page.lineage() };
         self.pieces.remove(&keys.low);
         if keys.low == self.range.low || self.piece_at(&keys.low) != piece {
             self.pieces.insert(keys.low.clone(), piece);

@@ -3,7 +3,7 @@
 //! A replica applies its log without reading its disk, so the leader judges which keys clients have changed since the merge read them.
 //! As with a [conditional write](crate::ops::records::conditions), Raft commits the entry behind exactly the commands that it has seen.
 
-use rightlink_tree::{Fences, High, Level, Point, Records, Revision};
+use rightlink_tree::{Fences, High, Key, Level, Point, Records, Revision};
 use rightlink_wire::index_keys;
 
 use super::recover::reply;
@@ -15,7 +15,7 @@ use crate::ops::records::unapplied::{self, Unapplied};
 use crate::ops::records::write;
 use crate::ops::{Applied, Proposals};
 use crate::persist::Unread;
-use crate::recovery::RecoveryReply;
+use crate::recovery::{RecoveryReply, Remnant};
 use crate::state::{Cause, GroupMeta, GroupState};
 
 const REMOVALS: [Cause; 3] = [Cause::Delete, Cause::RangeDelete, Cause::GiveUp];
@@ -96,6 +96,34 @@ fn with_removals(mut page: MergePage, since: Revision, ledger: &GroupMeta) -> Re
     }
     page.records = page.records.clip(&page.keys);
     RecoveryReply::ForMerge(page.into())
+}
+
+/// Has the `remnants` that an operator saves say what clients have deleted, since a key that one lacks may only never have reached it.
+/// If that takes too much room, they end early, at the key that is returned.
+pub fn add_deletes(remnants: &mut Vec<Remnant>, ledger: &GroupMeta) -> Option<Key> {
+    let mut bytes = 0;
+    for (place, Remnant { fences, records, ext, .. }) in remnants.iter_mut().enumerate() {
+        let whole = fences.clone();
+        for cause in [Cause::Delete, Cause::RangeDelete] {
+            let keys = fences.clone();
+            for (range, at) in ledger.ext.removals.within(cause, &keys).filter(|(_, at)| !at.is_of_salvage())
+            {
+                if bytes > REMOVAL_BYTES && range.low > keys.low {
+                    fences.high = High::Key(range.low);
+                    break;
+                }
+                bytes += crate::recovery::overhead(&range);
+                ext.deletes.push((range, at));
+            }
+        }
+        if *fences != whole {
+            *records = records.clip(fences).into();
+            let end = fences.high.key().cloned();
+            remnants.truncate(place + 1);
+            return end;
+        }
+    }
+    None
 }
 
 /// The leader's half: leaves out the changes of keys that have been written or deleted since the merge read them.

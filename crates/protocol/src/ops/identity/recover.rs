@@ -250,7 +250,14 @@ pub fn list(
 
 /// Reads one page of leaves for an operator who saves them. That gives nothing up, so it waits for no disk that has stalled.
 pub fn list_for_saving(keys: &Fences, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Unread> {
-    page_of_leaves(keys, true, Pages::is_unreadable, state, env).map(|page| AdminReply::Recovery(page).into())
+    let mut page = page_of_leaves(keys, true, Pages::is_unreadable, state, env)?;
+    if let RecoveryReply::Remnants { remnants, unreadable, next } = &mut page
+        && let Some(end) = mend::add_deletes(remnants, &state.ledger)
+    {
+        unreadable.retain(|keys| keys.low < end);
+        *next = Some(end);
+    }
+    Ok(AdminReply::Recovery(page).into())
 }
 
 fn stalled() -> Outcome {
@@ -368,7 +375,10 @@ fn page_of_leaves(
                     env.roster.parcel_index(),
                 ));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
-                let ext = RemnantExt { cutoff: has_cutoffs.then(|| cutoff_of(leaf, ledger)) };
+                let ext = RemnantExt {
+                    cutoff: has_cutoffs.then(|| cutoff_of(leaf, ledger)),
+                    ..RemnantExt::default()
+                };
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records, ext });
             }
             Err(unread) if is_lost(&env.storage.pages, unread) => unreadable.push(fences.clone()),
@@ -392,7 +402,7 @@ fn cutoff_of(leaf: &Node, ledger: &GroupMeta) -> Cutoff {
     } else {
         committed
     };
-    Cutoff { complete_to, newest: newest.max(complete_to) }
+    Cutoff { complete_to, newest: newest.max(complete_to), lineage: Some(ledger.ext.descent.lineage()) }
 }
 
 pub(super) fn reply(reply: RecoveryReply) -> Applied {

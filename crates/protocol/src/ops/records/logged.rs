@@ -81,7 +81,7 @@ pub fn attempt_of(query: &Query) -> Attempt {
 /// Returns the command with which a group of this format gives the write in `query` this effect.
 #[inline]
 pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Command<'a> {
-    // The author of a fill that fails only sends its rows another way.
+    // Format 9 digests this mark, and gives a fill none.
     let is_conditional =
         !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Unmet { .. } | WriteEffect::Fill { .. })
             && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.is_conditional());
@@ -116,6 +116,12 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
 }
 
 impl LoggedWrite<'_> {
+    /// Whether its author may have been told that it failed, unless this entry is committed.
+    #[inline]
+    pub fn may_have_failed(&self) -> bool {
+        self.is_conditional || matches!(self.effect, WriteEffect::Fill { .. })
+    }
+
     #[inline]
     pub fn apply(self, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
         let needs_digest = digest::is_needed(&self, &state.ledger.sessions);

@@ -50,6 +50,7 @@ pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, led
             Forgotten {
                 changes: steps().any(|(step, since)| notes.has_forgotten(&step, since)),
                 deletes: steps().any(|(_, since)| notes.has_dropped_deletes(since)),
+                lineage: ledger.ext.descent.lineage(),
             }
         }),
     });

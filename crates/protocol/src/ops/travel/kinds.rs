@@ -3,6 +3,7 @@
 #![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 use rightlink_tree::{Fences, Revision};
+use rightlink_wire::Lineage;
 
 use super::Event::{self, Adopted, Adopting, Arrived, Arriving, GivenUp, GivingUp, Left, LettingGo};
 use super::{Departure, Travelling};
@@ -159,6 +160,30 @@ impl Travelling for Removals {
             Adopting(_) | Adopted(..) => {}
             // Notes go only to make room.
             LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) | GivingUp { .. } => {}
+        }
+    }
+}
+
+/// The line of history that the keys are on.
+pub struct Lineages;
+
+impl Travelling for Lineages {
+    type Packed = Lineage;
+
+    fn pack(departure: &Departure<'_>) -> Option<PayloadItem> {
+        let lineage = departure.keys_of_leaves().map(|_| departure.state.ledger.ext.descent.lineage());
+        lineage.filter(|&lineage| lineage > Lineage::FIRST).map(PayloadItem::Lineage)
+    }
+
+    fn unpack(lineage: Lineage, ledger: &mut GroupMeta) {
+        ledger.ext.descent.take_over(lineage);
+    }
+
+    fn follow(event: Event<'_>, _: &mut GroupState) {
+        match event {
+            // What a recovery or an operator has given up is known to a merge by other means.
+            Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
+            LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
         }
     }
 }

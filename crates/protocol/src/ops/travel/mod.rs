@@ -31,6 +31,7 @@ macro_rules! each_kind {
             kinds::Histories::$method $arguments,
             kinds::Removals::$method $arguments,
             kinds::Salvages::$method $arguments,
+            kinds::Lineages::$method $arguments,
         ]
     };
 }

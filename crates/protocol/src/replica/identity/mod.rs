@@ -6,6 +6,7 @@ pub(crate) mod fork;
 pub(crate) mod halt;
 pub(crate) mod incarnation;
 pub(crate) mod lag;
+pub(crate) mod lineage;
 mod proven_half;
 pub(crate) mod receipts;
 pub(crate) mod rejoin;

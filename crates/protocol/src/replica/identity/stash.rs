@@ -108,6 +108,7 @@ impl Core {
     fn stash(&mut self, mut leaves: Vec<Node>, build: IndexBuild, needs_operator: bool) {
         let mut ledger = GroupMeta::default();
         ledger.ext.indexed.build = build;
+        ledger.ext.descent.take_over(self.state.ledger.ext.descent.lineage());
         leaves.retain(|leaf| {
             leaf.leaf().and_then(Leaf::exact_records) != Some(0)
                 && index::may_have_records(leaf.fences(), &ledger)
@@ -222,6 +223,10 @@ impl Replica {
         };
         let leaves = own.nodes.overlapping(Level::LEAF, &Fences::all());
         leaves.take_while(|_| self.is_stash() && !self.core.is_kept()).filter(is_later)
+    }
+
+    pub fn lineage(&self) -> rightlink_wire::Lineage {
+        self.core.state.ledger.ext.descent.lineage()
     }
 
     /// Drops those of a stash's leaves whose keys had all moved on, and were `salvaged` from where they went.

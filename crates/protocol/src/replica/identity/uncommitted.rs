@@ -1,20 +1,20 @@
 //! The end of a [halted](super::halt) replica's log, which it does not know to be committed.
 //!
 //! A follower hears late of what is committed, so acknowledged writes may be in no other place. The authors of the rest were told that
-//! their outcome is unknown, so those may be applied too. The exception is a conditional write, whose retry the next leader may have
-//! failed. This disk is the same either way, so such a write is applied for a recovery only on the operator's word.
+//! their outcome is unknown, so those may be applied too. The exception is a conditional write or a fill, whose retry the next leader may
+//! have failed. This disk is the same either way, so such a write is applied for a recovery only on the operator's word.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rightlink_tree::{Key, Level, Point};
+use rightlink_tree::{Key, Level, Point, Record};
 
 use crate::Format;
 use crate::admin::recovery::{Doubt, Doubtful, SOUND_PART_BYTES};
 use crate::base::codec;
 use crate::base::raft::Payload;
 use crate::env::Env;
-use crate::ops::{self, Command, LoggedWrite};
+use crate::ops::{self, Command, WriteEffect};
 use crate::recovery::RecoveryReply;
 use crate::replica::{Core, Replica, apply};
 use crate::state::Node;
@@ -26,10 +26,12 @@ impl Core {
         for entry in self.consensus.entries_after(self.consensus.committed()) {
             let Payload::Commands(encoded) = &entry.payload else { continue };
             for command in ops::commands(encoded) {
-                let Command::Logged(LoggedWrite { effect, is_conditional: true, .. }) = command else {
-                    continue;
-                };
-                for change in effect.changes() {
+                let Command::Logged(write) = command else { continue };
+                let mut rows = if let WriteEffect::Fill { rows, .. } = write.effect { rows } else { &[] };
+                let rows = std::iter::from_fn(|| {
+                    Record::unpack(rows).inspect(|row| rows = &rows[row.packed_len()..])
+                });
+                for change in write.effect.changes().chain(rows).take_while(|_| write.may_have_failed()) {
                     writes
                         .entry(change.key.into())
                         .or_default()
@@ -104,7 +106,7 @@ impl Replica {
             let Payload::Commands(encoded) = payload else { continue };
             let mut chosen = Vec::new();
             let is_dropped = |command: &Command<'_>| {
-                word == Doubtful::Drop && matches!(command, Command::Logged(write) if write.is_conditional)
+                word == Doubtful::Drop && matches!(command, Command::Logged(write) if write.may_have_failed())
             };
             ops::commands(&encoded)
                 .filter(|it| !is_dropped(it))

@@ -111,6 +111,7 @@ impl Undecided {
             | Command::Probe
             | Command::Index(_)
             | Command::RaiseDate(..)
+            | Command::NoteMembers(_)
             | Command::Activate(_) => {}
             Command::Seal(_)
             | Command::ForgetGroup { .. }

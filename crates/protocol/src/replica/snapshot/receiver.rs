@@ -124,7 +124,7 @@ impl Intake {
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
     pub fn salvage(&mut self, core: &mut Core) {
-        let GroupState { staged, nodes, .. } = &mut core.state;
+        let GroupState { staged, nodes, ledger, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
         *self = Intake::Idle;
         if core.consensus.has_applied(copy.newest()) {
@@ -132,6 +132,7 @@ impl Intake {
         }
         for leaf in staged.fetched_leaves() {
             recover::lay_over(leaf, nodes);
+            ledger.ext.descent.forget();
         }
     }
 

@@ -4,6 +4,7 @@ use rightlink_protocol::Retention;
 use rightlink_protocol::admin::merge::{MergePage, Rebuilt};
 use rightlink_protocol::recovery::merge::{Later, Ours, Theirs, judge, lost_history_in};
 use rightlink_tree::{Fences, Point, RangeSet, Record, Records, Revision};
+use rightlink_wire::Lineage;
 
 use crate::archive::Stored;
 use crate::archive::removals::range_set;
@@ -17,7 +18,7 @@ use crate::wall_clock;
 pub enum Choice {
     /// Leave them as the cluster has them
     Keep,
-    /// Give them the backup's records, and save the cluster's. No record is removed that may be later than the backup
+    /// Give them the backup's records, and save the cluster's. A record is removed only if the backup shows a delete or is the newer
     Replace,
 }
 
@@ -41,6 +42,8 @@ pub struct Step<'a> {
     pub ours: Option<&'a [u8]>,
     pub theirs: Option<Stored<'a>>,
     pub action: Action,
+    /// A client has written or deleted it since the recovery.
+    pub is_changed: bool,
 }
 
 /// What one point of a backup has of a range.
@@ -49,6 +52,7 @@ pub struct Source<'a> {
     records: Records,
     newest: Revision,
     spared: RangeSet,
+    deletes: Vec<&'a (Fences, Revision)>,
 }
 
 impl<'a> Source<'a> {
@@ -57,12 +61,61 @@ impl<'a> Source<'a> {
         for Stored { key, value, revision } in part.stored() {
             records.push(Record { key, value: Some(value), revision });
         }
-        Ok(Source { view, newest: records.newest_revision(), records, spared })
+        Ok(Source {
+            view,
+            newest: records.newest_revision(),
+            records,
+            spared,
+            deletes: view.deletes(keys).collect(),
+        })
     }
 
     /// Returns the first of `keys` that it has up to one revision.
     pub fn first_alike(&self, keys: &Fences) -> Fences {
         self.view.complete_below_in(keys).swap_remove(0).0
+    }
+
+    pub fn lineage(&self, key: &[u8]) -> Lineage {
+        self.view.lineage(key)
+    }
+
+    /// Returns what it has of a key whose record, if any, has this revision.
+    fn of(
+        &self,
+        key: &[u8],
+        record: Option<Revision>,
+        deleted_at: Option<Revision>,
+        rebuilt: &Rebuilt,
+    ) -> Theirs {
+        Theirs {
+            record,
+            is_spared: record.is_some() && self.spared.covers(Point::At(key)),
+            complete_to: self.complete_to(key, rebuilt),
+            lineage: self.lineage(key),
+            deleted_at,
+            may_have_run_on: self.view.may_have_write_after(rebuilt.began, key),
+        }
+    }
+
+    /// Returns the revision of the last delete that it knows of, for each of these ascending keys.
+    fn last_deletes(&self, keys: &[&[u8]]) -> Vec<Option<Revision>> {
+        let mut last = vec![None; keys.len()];
+        for (range, revision) in &self.deletes {
+            let first = keys.partition_point(|&key| key < &range.low[..]);
+            let among = keys[first..].iter().take_while(|key| range.contains(key)).zip(&mut last[first..]);
+            among.for_each(|(_, last)| *last = Some(*revision).max(*last));
+        }
+        last
+    }
+
+    /// Whether a key that it lacks may have been deleted at a revision that says nothing.
+    fn may_have_deleted(&self, key: &[u8], rebuilt: Option<&Rebuilt>) -> bool {
+        // Another history's revisions may have passed those of the recovery.
+        let has_outrun = |rebuilt: &Rebuilt| {
+            self.view.complete_below(key) > rebuilt.resumed_at
+                && !self.view.may_have_write_after(rebuilt.began, key)
+        };
+        self.view.may_have_deleted(key) || rebuilt.is_some_and(has_outrun)
     }
 
     /// Returns the revision up to which it has every write that `key` had in its lost history.
@@ -98,7 +151,8 @@ impl Decider<'_> {
         keys.dedup();
         let (deleted, unexplained, now) =
             (range_set(&page.deleted), range_set(&page.unexplained), wall_clock::now());
-        let step = |key: &'a [u8]| {
+        let last_deletes = source.last_deletes(&keys);
+        let step = |(key, deleted_at): (&'a [u8], _)| {
             let own = page.records.get(key);
             let theirs = source.records.get(key);
             let state = match own {
@@ -113,24 +167,26 @@ impl Decider<'_> {
             let theirs = theirs.and_then(|it| Some(Stored { key, value: it.value?, revision: it.revision }));
             let has_expired =
                 || self.retention.is_some_and(|it| it.has_expired(key, now.earlier_by(it.span)));
-            let action = match self.action(key, (state, ours), theirs, page.rebuilt.as_ref(), source) {
-                // The cluster judges that by its own clocks, and only for a client's write.
-                Action::Mend if theirs.is_some() && has_expired() => Action::Write,
-                Action::List if ours.is_none() && has_expired() => Action::Expired,
-                action => action,
-            };
+            let action =
+                match self.action(key, (state, ours), (theirs, deleted_at), page.rebuilt.as_ref(), source) {
+                    // The cluster judges that by its own clocks, and only for a client's write.
+                    Action::Mend if theirs.is_some() && has_expired() => Action::Write,
+                    Action::List if ours.is_none() && has_expired() => Action::Expired,
+                    action => action,
+                };
             let is_unsaved =
                 matches!(action, Action::Mend | Action::Write) && ours.is_some_and(|it| !is_saved((key, it)));
-            Step { key, ours, theirs, action: if is_unsaved { Action::List } else { action } }
+            let action = if is_unsaved { Action::List } else { action };
+            Step { key, ours, theirs, action, is_changed: state == Ours::Changed }
         };
-        keys.into_iter().map(step).collect()
+        keys.into_iter().zip(last_deletes).map(step).collect()
     }
 
     fn action(
         &self,
         key: &[u8],
         (state, ours): (Ours, Option<&[u8]>),
-        theirs: Option<Stored<'_>>,
+        (theirs, deleted_at): (Option<Stored<'_>>, Option<Revision>),
         rebuilt: Option<&Rebuilt>,
         source: &Source,
     ) -> Action {
@@ -141,22 +197,23 @@ impl Decider<'_> {
             return Action::Keep;
         }
         let (mut may_remove, mut is_of_lost_history) = (false, false);
+        let may_be_deleted =
+            theirs.is_none() && state != Ours::Changed && source.may_have_deleted(key, rebuilt);
         let later = match rebuilt.filter(|_| self.is_comparable) {
-            _ if theirs.is_none() && state != Ours::Changed && source.view.may_have_deleted(key) => {
-                Later::InDoubt
-            }
             Some(rebuilt) => {
-                let (record, complete_to) = (theirs.map(|it| it.revision), source.complete_to(key, rebuilt));
-                let is_spared = theirs.is_some() && source.spared.covers(Point::At(key));
-                may_remove = complete_to > rebuilt.cutoff.complete_to;
-                is_of_lost_history = record < Some(rebuilt.resumed_at);
-                match judge(state, Theirs { record, is_spared, complete_to }, rebuilt) {
+                let other = source.of(key, theirs.map(|it| it.revision), deleted_at, rebuilt);
+                may_remove =
+                    other.complete_to > rebuilt.cutoff.complete_to || other.may_have_lost_write(rebuilt);
+                is_of_lost_history = other.record < Some(rebuilt.resumed_at);
+                match judge(state, other, rebuilt) {
+                    _ if may_be_deleted => Later::InDoubt,
                     Later::Theirs if theirs.is_none() && !source.view.lacks_only_deleted(key) => {
                         Later::InDoubt
                     }
                     later => later,
                 }
             }
+            None if may_be_deleted => Later::InDoubt,
             None if state == Ours::Changed => Later::Ours,
             None if theirs.is_none() && source.view.complete_below(key) == Revision::NONE => Later::Ours,
             None => Later::InDoubt,

@@ -14,7 +14,7 @@ use std::time::{Instant, SystemTime};
 use bytes::Bytes;
 use rightlink_client::{Client, Condition, Error, FailureKind};
 use rightlink_protocol::admin::merge::{Mending, MergePage};
-use rightlink_protocol::recovery::merge::cutoff_after;
+use rightlink_protocol::recovery::merge::{cutoff_after, is_comparable};
 use rightlink_protocol::recovery::{GroupRequest, RecoveryReply};
 use rightlink_protocol::roster::Roster;
 use rightlink_tree::{Fences, High, Record, Records, Revision};
@@ -182,14 +182,21 @@ impl<'a> Merge<'a> {
             changes.push(Record::new(step.key, step.theirs.map(|record| record.value)));
         }
         // A record that has the same value already counts too, or an earlier one of another backup could replace it.
-        let reach = |step: &Step| match (step.action, step.theirs?.revision) {
-            (Action::List, _) => None,
-            (Action::Mend, Revision::NONE) => Some(was.resumed_at),
-            (_, revision) => Some(revision).filter(|&revision| revision < was.resumed_at),
+        let (lineage, complete_to) = (source.lineage(&keys.low), source.complete_to(&keys.low, &was));
+        let reach = |step: &Step| {
+            let revision = step.theirs.map_or(complete_to, |record| record.revision);
+            match (
+                step.action,
+                Some(revision).filter(|&it| it != Revision::NONE && is_comparable(lineage, &was)),
+            ) {
+                (Action::List, _) => None,
+                (Action::Mend, None) => Some(was.resumed_at),
+                (_, revision) => revision.filter(|&revision| revision < was.resumed_at),
+            }
         };
         let taken = batch.iter().filter_map(reach).max().unwrap_or_default();
         let is_settled = !self.decider.undeletes && batch.iter().all(|step| step.action != Action::List);
-        let cutoff = cutoff_after(&was, source.complete_to(&keys.low, &was), taken, is_settled);
+        let cutoff = cutoff_after(&was, (lineage, complete_to), taken, is_settled);
         (cutoff != was.cutoff || !changes.is_empty()).then(|| Mending {
             keys: keys.clone(),
             was,
@@ -266,7 +273,7 @@ fn take_batch<'a, 'b>(steps: &mut &'a [Step<'b>]) -> &'a [Step<'b>] {
 
 /// Counts the steps that change nothing, and lists those that are in doubt.
 fn report(batch: &[Step], tally: &mut Tally) -> Result {
-    for &Step { key, ours, theirs, action } in batch {
+    for &Step { key, ours, theirs, action, is_changed } in batch {
         match action {
             Action::Mend | Action::Write => {}
             Action::Keep if ours.is_some() => tally.present += u64::from(theirs.is_some()),
@@ -274,10 +281,8 @@ fn report(batch: &[Step], tally: &mut Tally) -> Result {
             Action::Expired => tally.expired += 1,
             Action::List => {
                 tally.in_doubt += 1;
-                output::line(describe_doubt(
-                    key,
-                    [("cluster", ours), ("backup", theirs.map(|it| it.value))],
-                ))?;
+                let side = if is_changed { "cluster, since the recovery" } else { "cluster" };
+                output::line(describe_doubt(key, [(side, ours), ("backup", theirs.map(|it| it.value))]))?;
             }
         }
     }

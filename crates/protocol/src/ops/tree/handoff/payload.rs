@@ -10,7 +10,7 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::Handed;
-use crate::ops::travel::kinds::{Histories, ParcelIndex, Removals, Revisions, Salvages, WriteIds};
+use crate::ops::travel::kinds::{Histories, Lineages, ParcelIndex, Removals, Revisions, Salvages, WriteIds};
 use crate::ops::travel::{self, Arrival, Departure, Travelling};
 use crate::roster::IndexBuild;
 use crate::state::{
@@ -46,6 +46,8 @@ pub enum PayloadItem {
     EndWithWholeIndex(Fact, Handed),
     /// What is known of the run's keys that a recovery has rebuilt. It needs format 10.
     Rebuilt(RebuiltRanges),
+    /// The giver's lineage, unless that is the first. It needs format 10.
+    Lineage(rightlink_wire::Lineage),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -158,6 +160,7 @@ pub fn take_piece(
             PayloadItem::EntriesLost(build) => ParcelIndex::unpack(build, ledger),
             PayloadItem::Givers(givers) => Histories::unpack(givers, ledger),
             PayloadItem::Removals(notes) => Removals::unpack(notes, ledger),
+            PayloadItem::Lineage(lineage) => Lineages::unpack(lineage, ledger),
             PayloadItem::Rebuilt(ranges) => Salvages::unpack(ranges, ledger),
             PayloadItem::End(forwarding)
             | PayloadItem::EndWithIndex(forwarding, _)
