@@ -1105,3 +1105,9 @@ It lacked two costs, which we added. A flood of deletes of expired scans in one 
 - `./test --all` runs every stage that CI ran, but for the two older releases. The packages now need a full clone.
 
 We also ran 62 tests of the Python package of `49cb1986` against the new program, once. 56 passed. The others expect no trailer `rightlink-reason`, the words `30days`, or a put without a deadline.
+
+## The test of holds took one step of a range delete for all of it
+
+`a_reader_with_a_hold_is_exact_through_moves_restarts_and_copies_and_expiry_follows_it` failed with "the reader is wrong" after a change had shifted its timing, and so did one of 40 seeds.
+In that seed a range delete had ended at a group's last key and returned a cursor. The test dropped the whole range from what it expected, and the reader rightly kept the next key.
+The test now follows the cursor. Its seeds, faults and demands are the same. It passes with 120 seeds, of which three meet a cursor.

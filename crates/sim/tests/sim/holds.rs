@@ -12,7 +12,7 @@ use rightlink_sim::Violation;
 use rightlink_sim::seed::{Mirror, count_all};
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Finalizer, Injury, Setup, World};
 use rightlink_tree::{Key, Level};
-use rightlink_wire::{Op, Write};
+use rightlink_wire::{Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -66,6 +66,11 @@ impl Stage {
             (Err(Error::Invalid(_)), Write::Put { .. }) => {}
             (Ok(_), Write::Put { key, value }) => _ = self.written.insert(key[..].into(), value.into()),
             (Ok(_), Write::Delete { key }) => _ = self.written.remove(&Key::from(&key[..])),
+            // One step ends with its group's keys.
+            (Ok(Outcome::Cleared { cursor: Some(next) }), Write::Clear { from, to }) => {
+                self.written.retain(|key, _| !(&from[..]..&next[..]).contains(&&key[..]));
+                self.write(Write::Clear { from: next, to })?
+            }
             (Ok(_), Write::Clear { from, to }) => self
                 .written
                 .retain(|key, _| key[..] < from[..] || to.as_ref().is_some_and(|to| key[..] >= to[..])),
