@@ -6,9 +6,9 @@ Every numbered bug that lost data or answered wrongly is fixed in format 10, or 
 
 | Case | Where it is argued | The next design |
 |---|---|---|
-| A recovery from a deposed leader stores an add-only role's batch whose retry was denied, and lists no doubt. It is the kind of bug 412 | [merges](merges.md#what-is-left) | Mark such a fill in the log, so that only those are doubted |
-| Two copies were rolled back, and a backup is of the other history. A merge then removes a record that only the survivor had, although it saves it first | The same | Doubt a delete unless the backup's history is known to be the survivor's |
-| A merge of the remains of a majority that ran on left one key outdated, and did not list it. The last release exited with 1 for such a key | [replaced-tests](replaced-tests.md) | The same |
+| A recovery from a deposed leader stored a batch whose retry had failed, and listed no doubt | [merges](merges.md#two-histories) | Fixed, after it showed on real processes. Every uncommitted batch waits for the operator |
+| Copies were rolled back, and a backup was of the other history. A merge removed a record that only the survivor had, or passed over the backup's writes | The same | Fixed, after both showed. Revisions are compared only within one lineage, and otherwise each difference is listed |
+| A merge of the remains of a majority that ran on left keys outdated and unlisted, and `--doubtful replace` kept a key that remains had deleted | The same | Fixed, after both showed. Such keys are listed, remains carry their deletes, and the audit's story is strict again |
 | Two rolled-back copies could give a revision out again, with or without a `vouch` | [revisions-after-rollbacks](revisions-after-rollbacks.md) | Fixed. Each new leader moves the counter on |
 | A restore, a fork, a recovery and `upgrade finalize` let wrong clocks overrule a true one | [The same](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | Fixed. They wait until all clocks agree, unless the operator attests to one |
 | Before `upgrade finalize`, a flood of deletes could leave deleted, expired scans in a continued backup | [holds](holds.md#before-the-upgrade-is-finalized) | Fixed. The increment is refused. A machine that still runs `49cb1986` keeps that release's fault within one depot |
