@@ -13,6 +13,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".rightlink.v1.Response.outcome.summary")
         .boxed(".rightlink.v1.Request.op.find_parcel")
         .boxed(".rightlink.v1.Response.outcome.whereabouts")
+        .boxed(".rightlink.v1.Request.op.snapshots")
+        .boxed(".rightlink.v1.Request.op.at_snapshot")
         .compile_fds(schema)?;
     Ok(())
 }

@@ -187,7 +187,7 @@ fn stays_within(depots: &Depots, keys: Keys<'_>) -> Result<(), &'static str> {
     let (is_within, limit) = match keys {
         Keys::One(key) => (depots.run_around(key).is_some(), OUTSIDE),
         Keys::Near(bound) => (depots.run_around_bound(bound).is_some(), OUTSIDE),
-        Keys::Range { from, to, .. } => {
+        Keys::Range { from, to, .. } | Keys::Within { from, to } => {
             (depots.cover(from, to.map(|to| &to[..])), "may not use a range that leaves its depots")
         }
         Keys::Rows(fill) => (fill.rows().iter().all(|(key, _)| depots.run_around(key).is_some()), OUTSIDE),

@@ -78,6 +78,7 @@ pub struct Client {
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
     pub(crate) receipt_log: Option<ReceiptLog>,
+    pub(crate) reads_at: Option<crate::snapshots::ReadsAt>,
 }
 
 impl Client {
@@ -128,6 +129,7 @@ impl Client {
             binding,
             principal: None,
             receipt_log: None,
+            reads_at: None,
         })
     }
 
@@ -401,6 +403,10 @@ impl Client {
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
+        let (op, misuse) = match self.reads_at.as_ref() {
+            None => (op, None),
+            Some(at) => at.wrap(op).map_or_else(|misuse| (Op::Ping, Some(Box::new(misuse))), |op| (op, None)),
+        };
         let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();
@@ -421,10 +427,14 @@ impl Client {
             change,
             earlier_gaps: Duration::ZERO,
         };
-        let is_sent = !is_halted && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
+        let is_sent =
+            !is_halted && misuse.is_none() && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
         let Client { outwaits_writes, timeout, .. } = *self;
         let receipt_log = self.receipt_log.clone();
         async move {
+            if let Some(misuse) = misuse {
+                return Err(*misuse);
+            }
             if !is_sent {
                 return Err(Error::unanswered(if is_halted { HALTED } else { STOPPED }));
             }

@@ -52,6 +52,7 @@ mod revisions;
 mod scan;
 mod scan_key;
 mod selection;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 #[doc(hidden)]
@@ -74,10 +75,11 @@ pub use revisions::{Entry, KeyAnswer};
 pub use rightlink_access::Credentials;
 pub use rightlink_core::client::feed::Until;
 pub use rightlink_core::{ClusterId, Depots};
-pub use rightlink_tree::Rows;
+pub use rightlink_tree::{Fences, Rows};
 pub use rightlink_wire::{
-    Action as AtomicAction, Bucket, ChangePage, Condition, Explanation, FailureKind, Gap, Grouping, Page,
-    Reason, Revision, Route, Scan, Step as AtomicStep, Where, Whereabouts,
+    Action as AtomicAction, Bucket, ChangePage, Condition, Difference, Explanation, FailureKind, Gap,
+    Grouping, OpenSnapshot, Page, Reason, Revision, Route, Scan, Snapshot, SnapshotId, Step as AtomicStep,
+    Where, Whereabouts,
 };
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};

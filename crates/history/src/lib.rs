@@ -14,7 +14,7 @@
 //! - The steps of an atomic write are made all at one moment, or not at all (`atomic`).
 //!
 //! The copy that a reader of the change feed keeps is judged as the scans that it stands for (`feed`), and a lookup by
-//! parcel as lookups by key (`parcels`).
+//! parcel as lookups by key (`parcels`). A read at a snapshot counts as made while that was being opened (`snapshots`).
 //!
 //! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key. The check of revisions is
 //! quadratic in the accesses to a key, and is made only where some operation has a revision or a condition.
@@ -33,6 +33,7 @@ mod record;
 mod register;
 mod revisions;
 mod shrink;
+mod snapshots;
 mod violation;
 
 pub use bank::{BANK, Teller, unbalanced};

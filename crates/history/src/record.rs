@@ -48,6 +48,7 @@ pub struct History {
     pub(crate) lapses: HashMap<OperationId, u64, FixedState>,
     pub(crate) losses: Vec<crate::loss::Loss>,
     pub(crate) atomics: crate::atomic::Atomics,
+    pub(crate) snapshots: crate::snapshots::Views,
 }
 
 /// A key or a bound.
@@ -167,6 +168,12 @@ impl History {
             (Op::Where(request), Some(Outcome::Whereabouts(page))) => {
                 return self.record_whereabouts(timing, request, page);
             }
+            (Op::Snapshots(request), Some(outcome)) => return self.record_opening(timing, request, outcome),
+            (Op::AtSnapshot(read), Some(answer)) => match self.record_at_snapshot(timing, read, answer) {
+                Ok(()) => return,
+                Err(problem) => Action::misanswered(&(problem, op), outcome),
+            },
+            (Op::Snapshots(_) | Op::AtSnapshot(_), None) => return,
             (Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Admin(_) | Op::Ping, _)
             | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Where(_), None) => return,
             (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,

@@ -14,6 +14,7 @@ mod measure;
 mod recovery;
 mod requests;
 mod script;
+mod snapshots;
 mod stage;
 
 use rightlink_sim::Violation;

@@ -78,6 +78,21 @@ impl Stage {
         waits.then(|| judge(&ended, line.expectation().unwrap_or(usual))).transpose()
     }
 
+    /// Removes all from the first key to the last, as one range.
+    pub fn delete_range(&mut self, line: &mut Line<'_>) -> Result<()> {
+        let keys = ScriptKey::parse_all(line)?;
+        let (mut next, to) = (Some(keys[0].bytes()), Some(keys[keys.len() - 1].next().bytes()));
+        while let Some(from) = next {
+            next =
+                match self.call(Op::Write { id: None, write: Write::Clear { from, to: to.clone() } })?.result
+                {
+                    Ok(Outcome::Cleared { cursor }) => cursor,
+                    other => return Err(Flop::Unmet(format!("the range delete gave {other:?}"))),
+                };
+        }
+        Ok(())
+    }
+
     /// Waits for all that was begun.
     pub fn finish(&mut self, line: &mut Line<'_>) -> Result<String> {
         let begun = std::mem::take(&mut self.begun);
@@ -201,7 +216,7 @@ impl Stage {
         }
     }
 
-    fn call(&mut self, op: Op) -> Result<Ended> {
+    pub fn call(&mut self, op: Op) -> Result<Ended> {
         let client = self.cast.client(Who::parse(&mut Line::new("")), &mut self.world)?;
         let ticket = self.world.submit(client, op, Duration::from_secs(TIMEOUT_S));
         self.wait(ticket)

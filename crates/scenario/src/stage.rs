@@ -1,6 +1,6 @@
 //! A cluster that is told what to do, one line at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_census::diagnosis;
@@ -41,6 +41,7 @@ pub struct Stage {
     pub looked_up: rightlink_wire::Revision,
     /// The reader of `changes`.
     pub mirror: Mirror,
+    pub snapshots: BTreeMap<String, rightlink_wire::Snapshot>,
     /// A machine forgets these when it restarts.
     holds: BTreeSet<Chore>,
 }
@@ -64,6 +65,10 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         forwarding_facts_kept: line.option_or("forwarding-facts", usual.limits.forwarding_facts_kept)?,
         electors_polled_by_each: line.option_or("polled-by-each", usual.limits.electors_polled_by_each)?,
         ..usual.limits
+    };
+    let limits = match line.option("seal-after-ms").map(crate::line::parse).transpose()? {
+        Some(ms) => Limits { unsealed_nodes: 0, cold_after: Duration::from_millis(ms), ..limits },
+        None => limits,
     };
     let (machines, cache_bytes) =
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
@@ -107,6 +112,7 @@ impl Stage {
             puts,
             looked_up,
             mirror: Mirror::default(),
+            snapshots: BTreeMap::new(),
             holds,
         };
         stage.renew_holds();
@@ -129,6 +135,10 @@ impl Stage {
             "index" => self.switch_index(line.word()?)?,
             "where" => seen = Some(self.find_parcel(&mut line)?),
             "count" => seen = Some(self.count(&mut line)?),
+            "delete-range" => self.delete_range(&mut line)?,
+            "snapshot" => seen = Some(self.open_snapshot(&mut line)?),
+            "release-snapshot" => self.release_snapshot(&mut line)?,
+            "read" => seen = Some(self.read_snapshot(&mut line)?),
             "go-on" => seen = Some(self.go_on(&mut line)?),
             "load" => {
                 let clients = line.option_or("clients", 4)?;

@@ -131,6 +131,20 @@ mod hunt {
             Bug::OldAnswersCount => "quorum-old-answers-do-not-count",
             Bug::OneVoterClears => "quorum-one-running-member-is-no-proof",
             Bug::KeepWriteIdsAfterLoss => "rule11-retry-from-before-the-loss",
+            Bug::ColdWriteKeepsNothing
+            | Bug::SplitLosesHistory
+            | Bug::CheckpointLosesHistory
+            | Bug::StaleLayerShows
+            | Bug::PinLeavesCounter => "snapshot-through-splits-moves-and-restarts",
+            Bug::ClearKeepsNothing => "snapshot-keeps-a-range-delete",
+            Bug::JoinLosesHistory => "snapshot-of-sealed-leaves",
+            Bug::PinsStayBehind | Bug::OneGroupOpensSnapshot => "snapshot-follows-its-leaves",
+            Bug::SnapshotIgnoresExpiry => "snapshot-outlasts-expiry",
+            Bug::HistoryIsDroppedInSilence | Bug::SnapshotNeedsNoVoucher | Bug::JoinVouchesForAll => {
+                "snapshot-gives-way-to-a-full-disk"
+            }
+            Bug::GapIsRead => "snapshot-with-a-dead-range",
+            Bug::UnpinnedKeysAreNoGap => "snapshot-loses-a-group-between-its-rounds",
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
     }

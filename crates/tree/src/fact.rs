@@ -42,6 +42,8 @@ impl Level {
 /// From the highest bits to the lowest, it counts recoveries, moves, and the splits and merges since the last move. So
 /// two nodes over one key whose versions differ only in the last count had the same home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+// A link then needs no padding, which saves every node eight bytes.
+#[repr(C, packed(4))]
 pub struct Version(pub u64);
 
 impl Version {

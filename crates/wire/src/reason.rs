@@ -37,6 +37,10 @@ pub enum Reason {
     Overtaken,
     /// The write has left out receipts that its client must first have checked. See [`Seen`](crate::Seen).
     Unchecked,
+    /// The snapshot has run out or been released, or some of its history has been dropped. Open another.
+    SnapshotTooOld,
+    /// The snapshot never had these keys, which were down when it was opened or lie outside its range.
+    SnapshotGap,
 }
 
 impl Reason {

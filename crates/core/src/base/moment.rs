@@ -158,4 +158,10 @@ pub enum Moment {
     NodeRebuilt,
     RootRebuilt,
     StrandedDropped,
+
+    /// A leaf's history was reduced to what the snapshots need, or dropped although they need it.
+    HistoryThinned,
+    HistoryGivenUp,
+    /// The rounds that open a snapshot began again.
+    SnapshotReopened,
 }

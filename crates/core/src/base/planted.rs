@@ -142,6 +142,21 @@ mod switch {
         OldAnswersCount,
         OneVoterClears,
         KeepWriteIdsAfterLoss,
+        ColdWriteKeepsNothing,
+        ClearKeepsNothing,
+        SplitLosesHistory,
+        JoinLosesHistory,
+        JoinVouchesForAll,
+        CheckpointLosesHistory,
+        HistoryIsDroppedInSilence,
+        StaleLayerShows,
+        SnapshotIgnoresExpiry,
+        SnapshotNeedsNoVoucher,
+        PinLeavesCounter,
+        PinsStayBehind,
+        OneGroupOpensSnapshot,
+        UnpinnedKeysAreNoGap,
+        GapIsRead,
     }
 
     thread_local! {

@@ -211,7 +211,9 @@ fn save(node: &mut Node, pages: &mut Pages) -> Node<LeafRow> {
         Body::Interior(children) => Body::Interior(children.clone()),
         Body::Leaf(_) => Body::Leaf(node.save_leaf(pages)),
     };
-    let Node { duties, leaving, changed_at, ext, .. } = *node;
+    let Node { duties, leaving, changed_at, .. } = *node;
+    let mut ext = node.ext.clone();
+    ext.past = node.ext.past.save(changed_at, pages);
     Node {
         header: node.header.clone(),
         duties,

@@ -136,11 +136,13 @@ impl Recovery {
         // The claims on pages that no leaf turns out to name are dropped with this map, which frees them.
         let mut claims: BTreeMap<PageId, Page> =
             stored.into_iter().map(|id| (id, self.pages.adopt(id))).collect();
-        let mut load = |node: Node<LeafRow>, pages: &mut Pages| {
-            node.map_leaf(|mut row| {
+        let mut load = |mut node: Node<LeafRow>, pages: &mut Pages| {
+            let mut claim = |mut row: LeafRow| {
                 row.restore_filter(pages);
                 Leaf::from_row(row, |id| claims.entry(id).or_insert_with(|| pages.adopt(id)).clone())
-            })
+            };
+            node.ext.past.load(&mut claim);
+            node.map_leaf(claim)
         };
         let (mut dated, mut removals) = (None, Vec::new());
         for (_, row) in rows {

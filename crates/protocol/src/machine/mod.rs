@@ -18,6 +18,7 @@ mod races;
 mod replicas;
 mod requests;
 mod shards;
+pub(crate) mod snapshots;
 mod summaries;
 #[cfg(test)]
 mod tests;
@@ -42,6 +43,7 @@ use self::overload::intake::Intake;
 use self::parcels::ParcelLookups;
 use self::replicas::Replicas;
 use self::shards::Shards;
+use self::snapshots::SnapshotRounds;
 use self::summaries::Summaries;
 use self::tickets::Tickets;
 use crate::RequestQueue;
@@ -117,6 +119,7 @@ pub struct Machine {
     summaries: Summaries,
     inquirers: Inquirers,
     parcels: ParcelLookups,
+    snapshot_rounds: SnapshotRounds,
     clock_inquiries: ClockInquiries,
     /// The size of the reports that each party has been given since the last poll.
     reported_bytes: BTreeMap<PartyId, usize>,
@@ -232,6 +235,7 @@ impl Machine {
             inspections: Inspections::default(),
             summaries: Summaries::default(),
             parcels: ParcelLookups::default(),
+            snapshot_rounds: SnapshotRounds::default(),
             clock_inquiries: ClockInquiries::default(),
             inquirers: Inquirers::default(),
             reported_bytes: BTreeMap::new(),
@@ -528,6 +532,9 @@ impl Machine {
             self.env.roster.copies_due() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for (owner, ask, seen) in self.parcels.take_wanted() {
             self.search_presenting(owner, ask, seen, Deadline::NONE);
+        }
+        for (owner, ask) in self.snapshot_rounds.poll(&self.copies, &mut self.env) {
+            self.search(owner, ask, Deadline::NONE);
         }
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::InternalQuery(errand.group, errand.id), errand.ask, Deadline::NONE);

@@ -77,6 +77,10 @@ impl Machine {
             return self.parcels.begin((client, id), party, *request, seen, &mut self.env);
         }
 
+        if let Op::Snapshots(request) = &op {
+            return self.snapshot_rounds.begin((client, id), request, &mut self.env);
+        }
+
         // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
         if let Op::Write { id: Some(id), .. } = &mut op {
             id.session = id.session.of_caller();
@@ -186,6 +190,16 @@ impl Machine {
                             &mut self.env,
                         ),
                     }
+                }
+                Owner::Round(pass, group) => {
+                    let is_cut_off = self.replicas.has_no_majority(&self.env);
+                    self.snapshot_rounds.handle_outcome(
+                        pass,
+                        group,
+                        finished.outcome,
+                        is_cut_off,
+                        &mut self.env,
+                    );
                 }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {

@@ -11,6 +11,7 @@ pub(crate) mod quorum;
 pub(crate) mod receipts;
 pub(crate) mod replica;
 pub(crate) mod routing;
+pub(crate) mod snapshots;
 
 use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Outcome, Stamp};

@@ -9,6 +9,7 @@ use rightlink_wire::{
 use serde::{Deserialize, Serialize};
 
 use super::index::IndexAsk;
+use super::snapshots::PinAsk;
 use crate::admin::Move;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
@@ -159,6 +160,7 @@ pub enum Ask {
     RaiseRevisions(Key, Revision),
     /// The same as `Presenting`, with [`Seen::checked_before`]. It needs format 10.
     PresentingSome(Box<(Op, Seen)>, u32),
+    Pin(Box<PinAsk>),
 }
 
 /// A [`Point`] that owns its key.
@@ -320,7 +322,11 @@ impl Ask {
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
             Ask::RaiseRevisions(key, ..) => Some((Level::LEAF, Point::At(key))),
             Ask::Index(ask) => Some((Level::LEAF, ask.point()?)),
-            Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) | Ask::CheckReceipt(_) => None,
+            Ask::Roster(_)
+            | Ask::Recover(..)
+            | Ask::EmptyLeaving(..)
+            | Ask::CheckReceipt(_)
+            | Ask::Pin(_) => None,
         }
     }
 
@@ -329,6 +335,7 @@ impl Ask {
         match self {
             Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) => *group,
             Ask::CheckReceipt(receipt) => receipt.group,
+            Ask::Pin(ask) => ask.group,
             Ask::Index(ask) => {
                 if let IndexAsk::Backlog(group, _) = **ask {
                     group

@@ -48,6 +48,7 @@ impl Command<'_> {
             | Command::ClearInPlace(..)
             | Command::Expire(_)
             | Command::Forget(..)
+            | Command::Pin(_)
             | Command::EmptyLeaving(_)
             | Command::ForgetSessions { .. }
             | Command::Split(_)

@@ -122,6 +122,7 @@ pub enum Command<'a> {
     Mend(Mending),
     /// Needs format 10.
     NoteMembers(Box<crate::state::Members>),
+    Pin(records::pins::PinCommand),
 }
 
 #[cfg(test)]
@@ -192,8 +193,8 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             Applied::Nothing
         }
         Command::Split(split) => split.apply(at, &mut state.nodes),
-        Command::Merge(merge) => merge.apply(at, &mut state.nodes),
-        Command::SealSegment(seal) => seal.apply(at, &mut state.nodes),
+        Command::Merge(merge) => merge.apply(at, &mut state.nodes, &state.ledger.ext.pins),
+        Command::SealSegment(seal) => seal.apply(at, &mut state.nodes, &state.ledger.ext.pins),
         Command::Expire(expiry) => expire::apply(expiry, at, state),
         Command::Forget(keys, newest) => {
             state.ledger.ext.removals.note(Cause::Forgotten, &keys, newest);
@@ -224,6 +225,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             Applied::Nothing
         }
         Command::Index(command) => command.apply(at, state),
+        Command::Pin(command) => command.apply(&mut state.ledger),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),

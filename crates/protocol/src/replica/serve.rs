@@ -12,7 +12,7 @@ use crate::ops::index::hide::{self, Hidden};
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{changes, summary};
+use crate::ops::records::{at_snapshot, changes, summary};
 use crate::state::GroupState;
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
@@ -47,6 +47,11 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         return recover::list(listing, false, state, env).map_err(Miss::Unread);
     }
     let Ask::Op(op) = &query.ask else { return Err(Miss::Elsewhere) };
+    let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(read), &read.op) } else { (None, op) };
+    let read_op = |op: &Op, patient, state: &mut GroupState, env: &mut Env| match snapshot {
+        None => read_op(op, patient, state, env),
+        Some(read) => at_snapshot::read(read, op, patient, state, env),
+    };
     let Some(hidden) = state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() else {
         return read_op(op, patient, state, env);
     };
@@ -72,8 +77,14 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
             Ok(Outcome::Located { path: Vec::new() })
         }
         Op::Locate { .. } => Err(Miss::Elsewhere),
-        // These are served by `changes`, by the log, or by the machine that takes them.
-        Op::Changes(_) | Op::Write { .. } | Op::Admin(_) | Op::Ping | Op::Where(_) => Err(Miss::Elsewhere),
+        // These are served by `changes` or `at_snapshot`, by the log, or by the machine that takes them.
+        Op::Changes(_)
+        | Op::Write { .. }
+        | Op::Admin(_)
+        | Op::Ping
+        | Op::Where(_)
+        | Op::Snapshots(_)
+        | Op::AtSnapshot(_) => Err(Miss::Elsewhere),
     }
 }
 

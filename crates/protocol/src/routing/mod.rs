@@ -16,5 +16,5 @@ pub use self::copies::Copies;
 pub use self::inquirers::Inquirers;
 pub use self::relay::Relays;
 pub use self::search::SearchContext;
-pub use self::searches::{Finished, LookupId, Owner, Searches};
+pub use self::searches::{Finished, LookupId, Owner, PassId, Searches};
 pub use self::survey::Survey;

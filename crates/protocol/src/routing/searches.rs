@@ -45,7 +45,12 @@ pub enum Owner {
     InternalQuery(GroupId, InternalQueryId),
     /// A lookup of a parcel, and which of its searches this is.
     Lookup(LookupId, u16, crate::PartyId),
+    /// A pass of a round about a snapshot, and the group that this search asks.
+    Round(PassId, GroupId),
 }
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PassId(pub u64);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LookupId(pub u64);

@@ -9,6 +9,7 @@ mod incoming;
 mod index;
 pub(crate) mod leaves;
 mod lineage;
+mod pins;
 mod progress;
 mod rebuilt;
 mod removals;
@@ -28,8 +29,10 @@ pub use self::leaves::node::{
     Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
 };
 pub use self::leaves::nodes::{NodeKey, Nodes};
+pub use self::leaves::past::Past;
 pub use self::leaves::view::{Source, View};
 pub use self::lineage::{Descent, Members};
+pub use self::pins::{Pin, Pins};
 pub use self::progress::Progress;
 pub use self::rebuilt::RebuiltRanges;
 pub use self::removals::{Cause, PassedNotes, RemovalNotes};
@@ -86,6 +89,7 @@ extension! {
         61 => pub entries_lost_in: IndexBuild,
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
+        80 => pub pins: Pins,
         40 => pub rebuilt: RebuiltRanges,
         /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
         41 => pub committed: Option<(Index, Revision)>,
@@ -103,11 +107,13 @@ const _: fn(GroupMeta) = |ledger| {
         entries_lost_in,
         givers,
         removals,
+        pins,
         rebuilt,
         committed,
         descent,
     } = ext;
-    let _travels = (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent);
+    let _travels =
+        (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
     let _stays = (handoffs, incoming, roster, partial_reversion, format, committed);
 };
 

@@ -23,6 +23,7 @@ mod rarity;
 mod reboots;
 mod shards;
 mod sizes;
+mod snapshots;
 mod tracker;
 mod turnover;
 mod upgrade;
@@ -44,6 +45,7 @@ use self::nemesis::Nemesis;
 pub use self::operator::Operator;
 pub use self::plan::{Plan, Theme};
 use self::plot::Plot;
+use self::snapshots::SnapshotReader;
 use self::upgrade::Upgrade;
 use self::upkeep::Upkeep;
 pub use self::workload::{Mix, Workload};
@@ -94,6 +96,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         upgrade::draw_with_features,
         fills::draw,
         atomics::draw,
+        snapshots::draw,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
@@ -141,6 +144,12 @@ pub fn run_filled(seed: u64, detail: Detail) -> Run {
 /// Runs one cluster whose clients mostly make atomic writes.
 pub fn run_atomic(seed: u64, detail: Detail) -> Run {
     let (plan, mut rng) = atomics::draw_always(seed);
+    run_cluster(plan, detail, &mut rng)
+}
+
+/// Runs one cluster with a client that opens snapshots and reads at them.
+pub fn run_with_snapshots(seed: u64, detail: Detail) -> Run {
+    let (plan, mut rng) = snapshots::draw_always(seed);
     run_cluster(plan, detail, &mut rng)
 }
 
@@ -209,6 +218,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut upgrade = Upgrade::new(plan, world);
     let mut mirror = plan.has_mirror.then(Mirror::default);
     let mut tracker = plan.has_tracker.then(|| tracker::Tracker::new(world, rng.fork()));
+    let mut snapshots = plan.has_snapshots.then(|| SnapshotReader::new(plan, world, rng.fork()));
     let end = world.now() + plan.length;
     while world.now() < end {
         match &mut loader {
@@ -219,6 +229,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         upgrade.iter_mut().for_each(|upgrade| upgrade.step(world));
         mirror.iter_mut().try_for_each(|mirror| mirror.step(world, Until::Dropped))?;
         tracker.iter_mut().for_each(|tracker| tracker.step(world));
+        snapshots.iter_mut().try_for_each(|reader| reader.step(world))?;
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
@@ -247,6 +258,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let has_bank = plan.mix.has_bank() && world.roster().format() >= Format::V10;
     let progress = if has_bank { atomics::demand_whole_partitions(world) } else { Ok(()) };
     let progress = progress.and_then(|()| demand_progress(world, &mut workload, rng));
+    let progress = progress.and_then(|()| snapshots.map_or(Ok(()), |reader| reader.finish(world)));
     let progress = progress.and_then(|()| match (plan.theme, contests, upgrade) {
         (_, Some(contests), _) => contests.judge(world),
         (_, _, Some(upgrade)) => {
@@ -267,6 +279,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
 /// The tree that the faults have left is a good stage for a few that are aimed.
 fn epilogue(plan: &Plan, world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
     match rng.u8(..4) {
+        0 if plan.has_snapshots => return turnover::stage(plan, world, workload, rng),
         0 => ailment::stage(world, workload, rng)?,
         1 => Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::hatch_any)?,
         2 if rng.u8(..4) == 0 => {

@@ -58,6 +58,8 @@ pub struct Plan {
     pub has_mirror: bool,
     /// Whether a client looks parcels up.
     pub has_tracker: bool,
+    /// Whether a client opens snapshots and reads at them.
+    pub has_snapshots: bool,
 }
 
 impl Plan {
@@ -126,6 +128,7 @@ impl Plan {
             contests: false,
             has_mirror: false,
             has_tracker: false,
+            has_snapshots: false,
             mix: Mix::draw(rng).with_sizes(sizes),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),
@@ -164,7 +167,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
 }
 
 /// Draws limits under which leaves are sealed all the time, and segments are crowded soon after.
-fn draw_segments(limits: &mut Limits, rng: &mut Rng) {
+pub(super) fn draw_segments(limits: &mut Limits, rng: &mut Rng) {
     limits.unsealed_nodes = pick(&[0, 0, 8], rng);
     limits.segment_leaves = pick(&[2, 4, 16], rng);
     limits.cold_after = millis(&[0, 50, 400], rng);

@@ -13,7 +13,7 @@ use rightlink_protocol::{Time, TimeOfDay};
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
 use super::nemesis::Nemesis;
-use super::{Plan, Workload, millis, pick};
+use super::{Plan, SnapshotReader, Workload, millis, pick};
 use crate::world::{ClientKind, Crash, Fault, World};
 use crate::{Broken, Violation};
 
@@ -41,7 +41,9 @@ pub fn stage(
 
     let (mut nemesis, end) = (Nemesis::new(plan, workload, rng.fork()), world.now() + LENGTH);
     let mut jumps = Jumps { until: None, rng: Rng::with_seed(plan.setup.seed) };
+    let mut snapshots = plan.has_snapshots.then(|| SnapshotReader::new(plan, world, rng.fork()));
     while world.now() < end {
+        snapshots.iter_mut().try_for_each(|reader| reader.step(world))?;
         jumps.step(world)?;
         // A machine that is all alone has nobody to contradict it.
         if rng.u8(..30) == 0 && plan.setup.machines > 1 {
@@ -58,6 +60,7 @@ pub fn stage(
     world.await_groups()?;
     workload.drain(world)?;
     demand_expiry(world)?;
+    snapshots.map_or(Ok(()), |reader| reader.finish(world))?;
     world.read_back(rng.bool())?;
     // A put that is still on its way, even one that its client has given up, would outlive the last clear.
     world.check_history()?;

@@ -114,6 +114,12 @@ fn an_atomic_write_with_a_planted_bug_is_caught_by_some_seed() {
     }
 }
 
+/// The same with `SNAPSHOT_SEEDS`.
+#[test]
+fn snapshots_hold_through_faults_moves_sealing_retention_losses_and_the_upgrade() {
+    assert_runs_pass("SNAPSHOT_SEEDS", seed::run_with_snapshots);
+}
+
 /// The same with `SHARD_SEEDS`.
 #[test]
 fn nodes_of_several_shards_keep_every_promise_through_faults_drains_losses_and_the_upgrade() {

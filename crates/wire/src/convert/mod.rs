@@ -8,4 +8,5 @@ mod receipt;
 mod request;
 mod response;
 mod shortcut;
+mod snapshot;
 mod summary;

@@ -3,7 +3,7 @@
 use rightlink_tree::Rows;
 
 use super::response::{fact_from_proto, fact_to_proto, failure_from_proto, failure_to_proto};
-use super::summary;
+use super::{snapshot, summary};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
@@ -42,6 +42,8 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
             cursor: request.cursor,
             max_bytes: request.max_bytes,
         })),
+        Op::Snapshots(request) => ProtoOp::Snapshots(Box::new(snapshot::request_to_proto(*request))),
+        Op::AtSnapshot(read) => ProtoOp::AtSnapshot(Box::new(snapshot::read_to_proto(*read))),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -86,6 +88,8 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
             cursor: request.cursor,
             max_bytes: request.max_bytes,
         })),
+        ProtoOp::Snapshots(request) => Op::Snapshots(Box::new(snapshot::request_from_proto(*request)?)),
+        ProtoOp::AtSnapshot(read) => Op::AtSnapshot(Box::new(snapshot::read_from_proto(*read)?)),
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
@@ -111,6 +115,9 @@ pub(super) fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
         Outcome::Changes(page) => ProtoOutcome::Changes(Box::new((*page).into())),
         Outcome::Summary(page) => ProtoOutcome::Summary(Box::new((*page).into())),
         Outcome::Whereabouts(page) => ProtoOutcome::Whereabouts(Box::new((*page).into())),
+        Outcome::Snapshots(all) => ProtoOutcome::Snapshots(proto::OpenSnapshots {
+            snapshots: all.into_iter().map(Into::into).collect(),
+        }),
         Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
         Outcome::Failed(failure) => ProtoOutcome::Failure(failure_to_proto(failure)),
     }
@@ -137,6 +144,9 @@ pub(super) fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireE
         ProtoOutcome::Changes(page) => Outcome::Changes(Box::new((*page).try_into()?)),
         ProtoOutcome::Summary(page) => Outcome::Summary(Box::new((*page).into())),
         ProtoOutcome::Whereabouts(page) => Outcome::Whereabouts(Box::new((*page).try_into()?)),
+        ProtoOutcome::Snapshots(all) => {
+            Outcome::Snapshots(all.snapshots.into_iter().map(Into::into).collect())
+        }
         ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
         ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
         ProtoOutcome::Failure(failure) => Outcome::Failed(failure_from_proto(failure)),

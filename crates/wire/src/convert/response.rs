@@ -134,6 +134,8 @@ fn reason_to_proto(reason: Reason) -> ProtoReason {
         Reason::Shed => ProtoReason::Shed,
         Reason::StaleCursor => ProtoReason::StaleCursor,
         Reason::Unchecked => ProtoReason::Unchecked,
+        Reason::SnapshotTooOld => ProtoReason::SnapshotTooOld,
+        Reason::SnapshotGap => ProtoReason::SnapshotGap,
         Reason::EntriesUnread => ProtoReason::EntriesUnread,
         Reason::Overtaken => ProtoReason::Overtaken,
     }
@@ -154,6 +156,8 @@ fn reason_from_proto(failure: &proto::Failure) -> Reason {
         ProtoReason::Shed => Reason::Shed,
         ProtoReason::StaleCursor => Reason::StaleCursor,
         ProtoReason::Unchecked => Reason::Unchecked,
+        ProtoReason::SnapshotTooOld => Reason::SnapshotTooOld,
+        ProtoReason::SnapshotGap => Reason::SnapshotGap,
         ProtoReason::EntriesUnread => Reason::EntriesUnread,
         ProtoReason::Overtaken => Reason::Overtaken,
     }

@@ -40,6 +40,11 @@ pub enum Keys<'a> {
     },
     Rows(&'a Fill),
     Steps(&'a Atomic),
+    /// It concerns all the groups of this range alike, and so is not routed by a key.
+    Within {
+        from: &'a Bytes,
+        to: Option<&'a Bytes>,
+    },
     /// They may be anywhere, and are not known beforehand.
     Any,
 }
@@ -102,7 +107,7 @@ impl<'a> Keys<'a> {
             Keys::Range { to, reverse: true, .. } => Some(Point::below(to.map(|to| &to[..]))),
             Keys::Rows(fill) => Some(Point::At(fill.first_key())),
             Keys::Steps(atomic) => Some(Point::At(atomic.first_key())),
-            Keys::None | Keys::Any => None,
+            Keys::None | Keys::Within { .. } | Keys::Any => None,
         }
     }
 
@@ -110,7 +115,9 @@ impl<'a> Keys<'a> {
     pub fn span(self) -> Option<Fences> {
         match self {
             Keys::One(key) => Some(Fences::new(key, Some(&Key::after(key)))),
-            Keys::Range { from, to, .. } => Some(Fences::new(from, to.map(|to| &to[..]))),
+            Keys::Range { from, to, .. } | Keys::Within { from, to } => {
+                Some(Fences::new(from, to.map(|to| &to[..])))
+            }
             Keys::Rows(fill) => Some(fill.range()),
             Keys::Steps(atomic) => Some(atomic.range()),
             Keys::None | Keys::Near(_) | Keys::Any => None,
@@ -130,7 +137,7 @@ impl<'a> Keys<'a> {
         match self {
             Keys::One(key) => Write::validate_record(key, value.map_or(&[], |value| value)),
             Keys::Near(key) => fits("key", key, MAX_KEY_BYTES + 1),
-            Keys::Range { from, to, .. } => {
+            Keys::Range { from, to, .. } | Keys::Within { from, to } => {
                 to.into_iter().chain([from]).try_for_each(|bound| fits("bound", bound, MAX_KEY_BYTES + 1))
             }
             Keys::Rows(fill) => fill.validate(),
@@ -162,6 +169,7 @@ impl Op {
         match self.declaration().keys {
             // They are stored only if they all lie in the leaf of the first.
             Keys::Rows(fill) => Keys::One(fill.first_key()).span(),
+            Keys::Within { .. } => None,
             keys => keys.span(),
         }
     }

@@ -18,6 +18,7 @@ mod ping;
 mod put;
 mod reserve;
 mod scan;
+mod snapshot;
 mod summary;
 
 use bytes::Bytes;
@@ -31,6 +32,7 @@ pub use self::declaration::*;
 pub use self::fill::*;
 pub use self::parcels::*;
 pub use self::scan::*;
+pub use self::snapshot::*;
 pub use self::summary::*;
 use crate::{Explanation, Failure, FailureKind, WriteId};
 
@@ -62,6 +64,9 @@ pub enum Op {
     Summary(Box<Summary>),
     /// It has no key, and any machine answers it.
     Where(Box<Where>),
+    /// Any machine answers it.
+    Snapshots(Box<Snapshots>),
+    AtSnapshot(Box<AtSnapshot>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +131,7 @@ pub enum Outcome {
     /// The condition of this step of an [`Atomic`] write did not hold, so the write changed nothing and never will. A retry whose
     /// group has forgotten the step is answered with `Kept`.
     Unmet(u16),
+    Snapshots(Vec<OpenSnapshot>),
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -142,6 +148,8 @@ impl Op {
             Op::Changes(changes) => changes.declaration(),
             Op::Summary(summary) => summary.declaration(),
             Op::Where(request) => request.declaration(),
+            Op::Snapshots(request) => request.declaration(),
+            Op::AtSnapshot(read) => read.declaration(),
         }
     }
 
@@ -160,6 +168,8 @@ impl Op {
             Op::Changes(changes) => keys.validate(None).and_then(|()| changes.validate()),
             Op::Summary(summary) => summary.validate().and_then(|()| keys.validate(None)),
             Op::Where(request) => request.validate(),
+            Op::Snapshots(request) => keys.validate(None).and_then(|()| request.validate()),
+            Op::AtSnapshot(read) => read.validate(),
         }
     }
 
@@ -170,13 +180,15 @@ impl Op {
             Op::Scan(scan) => Some(&mut scan.max_bytes),
             Op::Changes(changes) => Some(&mut changes.scan.max_bytes),
             Op::Where(request) => Some(&mut request.max_bytes),
+            Op::AtSnapshot(read) => read.op.max_bytes_mut(),
             Op::Get { .. }
             | Op::Lookup { .. }
             | Op::Write { .. }
             | Op::Locate { .. }
             | Op::Admin(_)
             | Op::Ping
-            | Op::Summary(_) => None,
+            | Op::Summary(_)
+            | Op::Snapshots(_) => None,
         }
     }
 
@@ -185,6 +197,7 @@ impl Op {
     pub fn outcome_if_empty(&self) -> Option<Outcome> {
         self.declaration().keys.is_empty_range().then(|| match self {
             Op::Scan(_) => Outcome::Page(Page::default()),
+            Op::AtSnapshot(read) if matches!(read.op, Op::Scan(_)) => Outcome::Page(Page::default()),
             Op::Write { write: Write::Clear { .. }, .. } => Outcome::Cleared { cursor: None },
             Op::Get { .. }
             | Op::Lookup { .. }
@@ -194,7 +207,9 @@ impl Op {
             | Op::Ping
             | Op::Changes(_)
             | Op::Summary(_)
-            | Op::Where(_) => {
+            | Op::Where(_)
+            | Op::Snapshots(_)
+            | Op::AtSnapshot(_) => {
                 Outcome::failed(FailureKind::Invalid, "the end of the range must be above its start")
             }
         })
@@ -300,6 +315,7 @@ impl Outcome {
             Outcome::Page(page) => page.rows.most_bytes(),
             Outcome::Changes(page) => page.bytes(),
             Outcome::Whereabouts(page) => page.scans.packed_len() + size_of_val(&page.receipts[..]),
+            Outcome::Snapshots(all) => all.iter().map(|open| size_of_val(&open.snapshot.gaps[..])).sum(),
             Outcome::Summary(page) => {
                 page.cuts.iter().map(Bytes::len).sum::<usize>() + size_of_val(&page.counts[..])
             }
@@ -333,7 +349,8 @@ impl Outcome {
             | Outcome::Pong
             | Outcome::Kept
             | Outcome::Unmet(_)
-            | Outcome::Revised(_) => false,
+            | Outcome::Revised(_)
+            | Outcome::Snapshots(_) => false,
         }
     }
 

@@ -200,7 +200,7 @@ pub fn apply(mending: &Mending, at: Index, state: &mut GroupState) -> Applied {
         let revision = ledger.next_revision_of_salvage();
         for change in changes.iter() {
             nodes.edit(Level::LEAF, Point::At(change.key), at, |leaf| {
-                write::change_leaf(change, revision, leaf)
+                write::change_leaf(change, revision, leaf, &ledger.ext.pins)
             });
         }
         emptied.iter().for_each(|keys| ledger.note_removal(Cause::RangeDelete, keys));

@@ -503,7 +503,7 @@ mod tests {
     fn expiry_spares_a_salvaged_key_that_has_no_date() {
         let (mut state, recovery) = fenced_group();
         adopt_a_leaf(recovery, &mut state);
-        Expiry::Range(Fences::all()).apply(Index(11), &mut state.nodes);
+        Expiry::Range(Fences::all()).apply(Index(11), &mut state);
         assert_eq!(record_count(&state), 1);
     }
 }

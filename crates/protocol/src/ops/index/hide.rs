@@ -103,7 +103,7 @@ pub fn is_for_range(write: &Write) -> bool {
 fn may_reach_in(keys: Keys<'_>) -> bool {
     match keys {
         Keys::One(key) => is_reserved(key),
-        Keys::Range { to, .. } => to.is_none_or(|to| to > RESERVED_START),
+        Keys::Range { to, .. } | Keys::Within { to, .. } => to.is_none_or(|to| to > RESERVED_START),
         Keys::Rows(fill) => !ordinary_keys().encloses(&fill.range()),
         Keys::Steps(atomic) => may_reach_in(Keys::One(atomic.first_key())),
         Keys::Any => true,

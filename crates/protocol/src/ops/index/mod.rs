@@ -80,7 +80,9 @@ impl IndexCommand {
 
 /// An entry takes no revision, so no feed hears of it.
 fn store(entry: &Key, at: Index, nodes: &mut Nodes) -> bool {
-    let put = |leaf: &mut _| write::change_leaf(Record::new(entry, Some(&[])), Revision::NONE, leaf);
+    let put = |leaf: &mut _| {
+        write::change_leaf(Record::new(entry, Some(&[])), Revision::NONE, leaf, crate::state::Pins::NONE)
+    };
     nodes.edit(Level::LEAF, Point::At(entry), at, put).is_some()
 }
 

@@ -29,7 +29,7 @@ pub fn apply(attempt: &Attempt, range: &Fences, steps: &[u8], at: Index, state: 
             if let Some(leaf) = state.nodes.open(Level::LEAF, Point::At(change.key)) {
                 leaf.edit(at, |leaf| {
                     if !planted!(AtomicStopsAtLeafEnd) || leaf.fences().low <= range.low {
-                        write::change_leaf(change, revision, leaf)
+                        write::change_leaf(change, revision, leaf, &state.ledger.ext.pins)
                     }
                 });
             }

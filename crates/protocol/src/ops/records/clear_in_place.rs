@@ -46,9 +46,10 @@ impl ClearInPlace {
             return Applied::Done(Outcome::failed(FailureKind::Busy, reason));
         }
         let cursor = fences.high.key().filter(|_| !is_last).cloned();
-        clear::step(attempt, fences, cursor, state, |nodes, revision| {
+        clear::step(attempt, fences, cursor, state, |nodes, revision, pins| {
             for key in keys {
-                let delete = |leaf: &mut Node| write::change_leaf(Record::new(key, None), revision, leaf);
+                let delete =
+                    |leaf: &mut Node| write::change_leaf(Record::new(key, None), revision, leaf, pins);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
             }
         })
@@ -191,7 +192,7 @@ fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
             Keys::One(key) => keys.push(&key[..]),
             Keys::Rows(fill) => keys.extend(fill.rows().iter().map(|(key, _)| key)),
             Keys::Steps(atomic) => keys.extend(atomic.keys()),
-            Keys::None | Keys::Near(_) | Keys::Range { .. } | Keys::Any => return None,
+            Keys::None | Keys::Near(_) | Keys::Range { .. } | Keys::Within { .. } | Keys::Any => return None,
         }
     }
     keys.sort();

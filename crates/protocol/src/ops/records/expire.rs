@@ -25,7 +25,7 @@ use crate::env::Env;
 use crate::ops::tree::split::Split;
 use crate::ops::{Applied, Command, Proposals, Target};
 use crate::persist::Unread;
-use crate::state::{Cause, GroupState, Leaf, Node, Nodes};
+use crate::state::{Cause, GroupState, Leaf, Node, Pins};
 use crate::{Format, Index, Moment, Retention, Time, TimeOfDay};
 
 const PASSES_A_RETENTION: u32 = 32;
@@ -49,7 +49,7 @@ pub enum Expiry {
 /// Applies an expiry, and from format 9 on notes it for backups.
 pub fn apply(expiry: Expiry, at: Index, state: &mut GroupState) -> Applied {
     let reach = expiry.reach();
-    let applied = expiry.apply(at, &mut state.nodes);
+    let applied = expiry.apply(at, state);
     if state.ledger.format() >= Format::V9 && !matches!(applied, Applied::Nothing) && !reach.is_empty() {
         state.ledger.next_revision();
         reach.iter().for_each(|keys| state.ledger.note_removal(Cause::Expiry, keys));
@@ -73,7 +73,10 @@ impl Expiry {
         }
     }
 
-    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+    pub fn apply(self, at: Index, GroupState { nodes, ledger, .. }: &mut GroupState) -> Applied {
+        let revision = (ledger.format() >= Format::V10).then(|| ledger.last_revision().next());
+        let (pins, note) =
+            (&ledger.ext.pins, |leaf: &mut Node| revision.into_iter().for_each(|it| leaf.note_expiry(it)));
         match self {
             Expiry::Range(fences) => {
                 let extent = nodes.extent(Level::LEAF, Point::At(&fences.low));
@@ -84,13 +87,18 @@ impl Expiry {
                     return Applied::Nothing;
                 }
                 nodes.note(Moment::LeavesExpired);
-                clear::empty(&fences, Revision::NONE, at, nodes);
+                clear::empty_keeping_past(&fences, Revision::NONE, at, nodes, pins, note);
             }
             Expiry::Keys(keys) => {
                 nodes.note(Moment::KeysExpired);
                 for key in &keys {
                     nodes.edit(Level::LEAF, Point::At(key), at, |leaf| {
-                        write::change_leaf(Record::new(key, None), Revision::NONE, leaf)
+                        // No snapshot has the parcel index.
+                        let pins = if is_index_key(key) { Pins::NONE } else { pins };
+                        write::change_leaf(Record::new(key, None), Revision::NONE, leaf, pins);
+                        if !is_index_key(key) {
+                            note(leaf);
+                        }
                     });
                 }
             }

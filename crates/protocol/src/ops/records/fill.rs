@@ -45,7 +45,7 @@ pub fn apply(
         state.nodes.edit(Level::LEAF, first, at, |leaf| {
             while let Some(row) = Record::unpack(rows) {
                 rows = &rows[row.packed_len()..];
-                write::change_leaf(row, state.ledger.next_revision(), leaf);
+                write::change_leaf(row, state.ledger.next_revision(), leaf, &state.ledger.ext.pins);
             }
         });
     }

@@ -1,5 +1,6 @@
 //! Clients' operations on records.
 
+pub mod at_snapshot;
 pub mod atomic;
 pub mod changes;
 pub mod clear;
@@ -12,6 +13,7 @@ pub mod fill;
 pub mod hearsay;
 pub mod holds;
 pub mod logged;
+pub mod pins;
 pub mod read;
 pub mod removals;
 pub mod revisions;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, Key, Level, Point, Records, Revision, Rows, RowsBuilder, VISITS};
 use rightlink_wire::{Outcome, Page, Scan};
 
+use super::at_snapshot::View;
 use crate::Index;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -29,6 +30,8 @@ pub struct Reader<'a> {
     pub cache: &'a mut Cache,
     /// A leaf that no later entry has changed is unlikely to be changed while a reply refers to it.
     quiet_since: Index,
+    /// It is set if the read is at a snapshot.
+    pub(super) view: Option<Box<View>>,
 }
 
 impl<'a> Reader<'a> {
@@ -36,7 +39,7 @@ impl<'a> Reader<'a> {
     pub fn of(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
         let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
         let quiet_since = Index(state.nodes.edited_at().0.saturating_sub(env.limits.quiet_entries));
-        Reader { nodes: &mut state.nodes, pages, cache, quiet_since }
+        Reader { nodes: &mut state.nodes, pages, cache, quiet_since, view: None }
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
@@ -90,7 +93,7 @@ impl<'a> Reader<'a> {
 
     /// See [`Nodes::fetch_key`].
     #[inline]
-    fn records_for(&mut self, key: &[u8]) -> Result<&Arc<Records>, Miss> {
+    pub(super) fn records_for(&mut self, key: &[u8]) -> Result<&Arc<Records>, Miss> {
         match self.nodes.fetch_key(key, self.pages, self.cache) {
             Some((node, records)) if !node.leaving => records.map_err(Miss::Unread),
             _ => Err(Miss::Elsewhere),
@@ -105,6 +108,9 @@ impl<'a> Reader<'a> {
         rows: usize,
         until: Option<&[u8]>,
     ) -> Result<(&Node, &Fences, &Arc<Records>), Miss> {
+        if self.view.is_some() {
+            return self.part_at_snapshot(point, rows, until);
+        }
         match self.nodes.fetch_part(point, rows, until, self.pages, self.cache) {
             Some((node, read)) if !node.leaving => {
                 read.map(|(fences, records)| (node, fences, records)).map_err(Miss::Unread)

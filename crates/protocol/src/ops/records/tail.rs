@@ -95,6 +95,7 @@ impl Tail {
             }),
             Command::AdvanceRevisions(_)
             | Command::Forget(..)
+            | Command::Pin(_)
             | Command::ForgetSessions { .. }
             | Command::Split(_)
             | Command::Cut(_)

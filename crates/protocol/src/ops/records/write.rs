@@ -8,7 +8,7 @@ use crate::base::dated::TimeOfDay;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::ops::{Applied, Command, Proposals};
-use crate::state::{Attempt, Body, Cause, Ending, GroupState, Node, Sessions, Verdict};
+use crate::state::{Attempt, Body, Cause, Ending, GroupState, Node, Pins, Sessions, Verdict};
 use crate::{Index, Limits, Moment, Time};
 
 const SWEEPS_A_SESSION_LIFE: u32 = 60;
@@ -40,7 +40,7 @@ pub fn apply(
     let verdict = state.ledger.sessions.admit(attempt, key, &ending);
     if let (Verdict::New, Some(change)) = (&verdict, change) {
         let revision = state.ledger.next_revision();
-        leaf.edit(at, |leaf| change_leaf(change, revision, leaf));
+        leaf.edit(at, |leaf| change_leaf(change, revision, leaf, &state.ledger.ext.pins));
         if change.value.is_none() {
             state.ledger.note_removal(Cause::Delete, &Fences::new(key, Some(&Key::after(key))));
         }
@@ -49,7 +49,8 @@ pub fn apply(
 }
 
 /// Makes a change that has this revision. A deletion leaves the revision only with the leaf.
-pub fn change_leaf(mut change: Record<'_>, revision: Revision, node: &mut Node) {
+pub fn change_leaf(mut change: Record<'_>, revision: Revision, node: &mut Node, pins: &Pins) {
+    node.keep_record(change.key, pins);
     node.ext.revisions = node.ext.revisions.join(if change.value.is_some() {
         change.revision = revision;
         LeafRevisions::of_put(revision)

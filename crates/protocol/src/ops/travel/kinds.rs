@@ -9,9 +9,10 @@ use super::Event::{self, Adopted, Adopting, Arrived, Arriving, GivenUp, GivingUp
 use super::{Departure, Travelling};
 use crate::base::planted::planted;
 use crate::ops::index;
+use crate::ops::records::pins;
 use crate::ops::tree::handoff::PayloadItem;
 use crate::roster::IndexBuild;
-use crate::state::{Cause, Givers, GroupMeta, GroupState, PassedNotes, RebuiltRanges, Sessions};
+use crate::state::{Cause, Givers, GroupMeta, GroupState, PassedNotes, Pin, RebuiltRanges, Sessions};
 
 /// The sessions. Without them, a retry that followed the leaves would be applied a second time.
 pub struct WriteIds;
@@ -47,6 +48,31 @@ impl Travelling for WriteIds {
             | Adopted(..)
             | GivingUp { .. }
             | GivenUp(_) => {}
+        }
+    }
+}
+
+/// The pins. They come before the counter, so that the receiver keeps what it holds before its own revisions pass theirs.
+pub struct Snapshots;
+
+impl Travelling for Snapshots {
+    type Packed = Vec<Pin>;
+
+    fn pack(Departure { run, state, .. }: &Departure<'_>) -> Option<PayloadItem> {
+        let pins = Vec::from_iter(state.ledger.ext.pins.overlapping(&run.fences).cloned());
+        (!pins.is_empty() && !planted!(PinsStayBehind)).then_some(PayloadItem::Pins(pins))
+    }
+
+    fn unpack(passed: Vec<Pin>, ledger: &mut GroupMeta) {
+        passed.into_iter().for_each(|pin| pins::add(pin, ledger));
+    }
+
+    fn follow(event: Event<'_>, _: &mut GroupState) {
+        match event {
+            // A recovery begins another epoch, and a leaf that is given up has no past.
+            Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
+            // A pin goes when its time is up.
+            LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
         }
     }
 }

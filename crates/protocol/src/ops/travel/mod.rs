@@ -26,6 +26,7 @@ macro_rules! each_kind {
     ($method:ident $arguments:tt) => {
         [
             kinds::WriteIds::$method $arguments,
+            kinds::Snapshots::$method $arguments,
             kinds::Revisions::$method $arguments,
             kinds::ParcelIndex::$method $arguments,
             kinds::Histories::$method $arguments,

@@ -20,7 +20,7 @@ use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::{Applied, Command, Proposals};
-use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+use crate::state::{Body, Duties, Node, NodeKey, Nodes, Past, Pins};
 use crate::{Index, Moment, Time};
 
 /// How long a node must stay sparse. A depot's edge may be empty for a moment, and belongs where it is.
@@ -44,7 +44,7 @@ impl Merge {
         &self.node
     }
 
-    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+    pub fn apply(self, at: Index, nodes: &mut Nodes, pins: &Pins) -> Applied {
         let unchanged =
             nodes.get(&self.node).filter(|node| !node.leaving && node.changed_at == self.changed_at);
         // Check the room again: the neighbour may have absorbed another node since. If it then had to split, the parts
@@ -56,7 +56,8 @@ impl Merge {
             nodes.note(Moment::MergeOutdated);
             return Applied::Nothing;
         };
-        let (left, right) = (nodes.remove(&left), nodes.remove(&self.node));
+        let (mut left, right) = (nodes.remove(&left), nodes.remove(&self.node));
+        left.ext.past = Past::joined([&left, &right].into_iter(), pins);
         nodes.note(if self.node.0 == Level::LEAF { Moment::LeafMerged } else { Moment::InteriorMerged });
         nodes.insert(absorb(left, right, at));
         Applied::Reshaped(|counters| &mut counters.merges)
@@ -230,7 +231,7 @@ mod tests {
         let sparse = [parent(3, 1), parent(4, 1)];
         let merges = sparse.each_ref().map(|node| Merge { node: node.key(), changed_at: node.changed_at });
         sparse.into_iter().chain([parent(1, 2)]).for_each(|node| nodes.insert(node));
-        merges.into_iter().for_each(|merge| _ = merge.apply(Index::FOUNDING.next(), &mut nodes));
+        merges.into_iter().for_each(|merge| _ = merge.apply(Index::FOUNDING.next(), &mut nodes, Pins::NONE));
         assert_eq!(nodes.iter().map(Node::distinct_children).collect::<Vec<_>>(), [3, 1]);
     }
 }

@@ -121,7 +121,8 @@ mod tests {
             for key in (0..leaves).map(|leaf| LOADS.key(format!("{partition}/{leaf}").as_bytes())) {
                 split::cut(&key[..].into(), Index(2), nodes);
                 let record = Record::new(&key, Some(&[0; 1000]));
-                let write = |leaf: &mut _| change_leaf(record, Default::default(), leaf);
+                let write =
+                    |leaf: &mut _| change_leaf(record, Default::default(), leaf, crate::state::Pins::NONE);
                 nodes.edit(Level::LEAF, rightlink_tree::Point::At(&key), Index(2), write);
             }
         }

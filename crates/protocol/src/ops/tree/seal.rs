@@ -18,7 +18,7 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::leaves::Run;
 use crate::ops::{Applied, Command, Probe, Proposals};
-use crate::state::{Body, Duties, Leaf, Node, Nodes};
+use crate::state::{Body, Duties, Leaf, Node, Nodes, Past, Pins};
 use crate::{Index, Moment, Time};
 
 /// Among how many nodes one tick looks for runs. Those that it seals do not count. Each look waits for memory, and late uploads
@@ -49,14 +49,16 @@ pub struct Seal {
 }
 
 impl Seal {
-    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+    pub fn apply(self, at: Index, nodes: &mut Nodes, pins: &Pins) -> Applied {
         let run = Run { level: Level::LEAF, fences: self.fences };
         // If there are more, some have split since, and so are not cold.
         if nodes.overlapping(Level::LEAF, &run.fences).nth(self.nodes).is_some() || !run.is_whole_in(nodes) {
             return Applied::Nothing;
         }
         let leaves = nodes.remove_overlapping(Level::LEAF, &run.fences);
-        nodes.insert(join(&leaves, run.fences, at));
+        let mut segment = join(&leaves, run.fences, at);
+        segment.ext.past = Past::joined(leaves.iter(), pins);
+        nodes.insert(segment);
         nodes.note(Moment::SegmentSealed);
         Applied::Reshaped(|counters| &mut counters.ext.segments_sealed)
     }
@@ -294,7 +296,8 @@ fn role(node: &Node, settled: Index, env: &Env) -> Role {
 fn share(node: &Node, env: &Env) -> f32 {
     let size = node.leaf().map(Leaf::size).unwrap_or_default();
     let leaves = (size.records as f32 / env.roster.settings.leaf_records as f32).max(1.0);
-    (leaves / env.limits.segment_leaves as f32).max(size.bytes as f32 / env.limits.segment_bytes as f32)
+    let bytes = size.bytes.max(node.ext.past.bytes() / 4);
+    (leaves / env.limits.segment_leaves as f32).max(bytes as f32 / env.limits.segment_bytes as f32)
 }
 
 fn is_about_to_expire(node: &Node, env: &Env) -> bool {

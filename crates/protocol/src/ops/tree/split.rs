@@ -103,7 +103,9 @@ fn insert_parts(mut whole: Node, cuts: &[Key], at: Index, nodes: &mut Nodes) {
             unlinked: position == 0 && whole.duties.unlinked,
         };
         let undated = whole.undated.as_ref().and_then(|span| span.intersect(&header.fences)).map(Box::new);
-        nodes.insert(Node { duties, undated, ext: whole.ext, ..Node::new(header, body, at) });
+        let mut ext = whole.ext.clone();
+        ext.past = ext.past.part(&header.fences, cuts.len() + 1);
+        nodes.insert(Node { duties, undated, ext, ..Node::new(header, body, at) });
     }
 }
 

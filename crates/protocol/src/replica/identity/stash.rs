@@ -62,7 +62,9 @@ impl Stash {
         stash.state.ledger = self.ledger;
         for leaf in self.leaves {
             // A stash is in no handoff, and a leaf that is leaving would count neither as records nor as memory.
-            stash.state.nodes.insert(Node { leaving: false, ..leaf.map_leaf(Leaf::detached) });
+            let mut leaf = leaf.map_leaf(Leaf::detached);
+            leaf.forget_past();
+            stash.state.nodes.insert(Node { leaving: false, ..leaf });
         }
         let mut replica = Replica::new(stash, env);
         replica.halt(env);

@@ -14,6 +14,7 @@ use crate::message::query::{Answer, Ask, Query};
 use crate::ops::identity::mend::{self, Obstacle};
 use crate::ops::identity::recover;
 use crate::ops::index::IndexCommand;
+use crate::ops::records::pins::PinCommand;
 use crate::ops::records::{logged, revisions};
 use crate::ops::tree::handoff;
 use crate::ops::{Command, WriteEffect};
@@ -51,6 +52,13 @@ impl Leader {
                 revisions::raise_base(query, core.mates.span_of_clocks(core, env), &mut self.proposals, env)
             }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
+            Ask::Pin(_) if core.state.ledger.format() < crate::Format::V10 => self.park(query, env),
+            Ask::Pin(ask) => match PinCommand::of(&ask.step, &core.state.ledger) {
+                // A question that is in the log of a leader that hears nobody could only wait.
+                Some(_) if !self.is_in_touch(core, env) => self.park(query, env),
+                Some(command) => self.propose(Command::Pin(command), query),
+                None => self.rounds.push(query),
+            },
             Ask::Index(_) => self.handle_index_query(query, core, env),
             Ask::Move(wish) => {
                 let outcome = self.chores.handle_move(wish, &core.state.nodes, env);

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, Key, Level, Point};
 
 use super::compaction::LeafCompactor;
+use super::past_sweep::PastSweep;
 use super::recount::Recount;
 use super::repair_transfer::{Fetch, Replacement, Supplies};
 use super::scrub::Scrub;
@@ -55,6 +56,7 @@ pub struct PageRepair {
     supplies: Supplies,
     tidier: LeafCompactor,
     scrub: Scrub,
+    past_sweep: PastSweep,
     pub recount: Recount,
 }
 
@@ -112,6 +114,7 @@ impl PageRepair {
         }
         self.recount.tick(&mut core.state, &mut self.tidier, env);
         self.tidier.tick(&core.state.nodes, env);
+        self.past_sweep.tick(&mut core.state, env);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);

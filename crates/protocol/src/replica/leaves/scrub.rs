@@ -9,7 +9,6 @@ use crate::Time;
 use crate::env::Env;
 use crate::persist::Unread;
 use crate::replica::Core;
-use crate::state::Node;
 use crate::storage::PageId;
 
 /// At twenty ticks a second, the scrub reads a month's 83 GB of one group in 18 hours.
@@ -81,9 +80,11 @@ impl Scrub {
             false => (SCRUBS_A_TICK, SCRUB_BYTES_A_TICK),
         };
         let (mut bytes, mut last) = (0, None);
-        for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
-            last = leaf.pages().inspect(|&page| env.storage.pages.verify(page)).last().or(last);
-            bytes += leaf.size().bytes;
+        for (leaf, past) in leaves.by_ref().take(most).filter_map(|node| Some((node.leaf()?, &node.ext.past)))
+        {
+            let pages = leaf.pages().chain(past.pages());
+            last = pages.inspect(|&page| env.storage.pages.verify(page)).last().or(last);
+            bytes += leaf.size().bytes + past.bytes();
             if bytes >= most_bytes {
                 break;
             }

@@ -136,6 +136,13 @@ impl Admission {
                 proposals.pending_bytes() > env.limits.queue_bytes / 4 || background::must_wait(core, env)
             }
             Ask::Op(_) | Ask::Index(_) | Ask::CheckReceipt(_) => rounds.is_full(),
+            Ask::Pin(_) if core.has_stalled() => {
+                return Some(Answer::failed(FailureKind::Unavailable, STALLED));
+            }
+            Ask::Pin(_) if env.storage.log.room.is_low() => {
+                return Some(Answer::failed(FailureKind::DiskFull, "the log of the group's leader is full"));
+            }
+            Ask::Pin(_) => rounds.is_full() || proposals.is_backlog(),
             // A descent needs no entry, and the key below may be in a healthy group.
             Ask::Descend(..) => false,
             Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {

@@ -98,6 +98,7 @@ impl Undecided {
             | Command::Revoked(_)
             | Command::AdvanceRevisions(_)
             | Command::Forget(..)
+            | Command::Pin(_)
             | Command::Split(_)
             | Command::Cut(_)
             | Command::Merge(_)

@@ -305,7 +305,9 @@ impl Writer {
     fn item_for(&self, node: &Node, env: &mut Env) -> Result<SnapshotItem, Unread> {
         let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
         let with_late = |changes: Records| node.clone().map_leaf(|_| changes.into());
-        if let Some(segment) = self.as_amended(node) {
+        if node.ext.past.has_layers() {
+            node.image_with_past(pages).map(SnapshotItem::Changed)
+        } else if let Some(segment) = self.as_amended(node) {
             Ok(SnapshotItem::Amended(with_late(segment.late_changes(true, pages, cache)?), segment.size()))
         } else if let Some(segment) = node.leaf()
             && let Some(first) = segment.encoded_page(pages)
@@ -330,7 +332,12 @@ impl Writer {
     fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, env: &mut Env) {
         let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
         let (pages, mut bytes) = (&mut env.storage.pages, 0);
-        for leaf in changed.take(READ_AHEAD.0).filter_map(Node::leaf) {
+        for (node, leaf) in changed.take(READ_AHEAD.0).filter_map(|node| Some((node, node.leaf()?))) {
+            if node.ext.past.has_layers() && bytes < READ_AHEAD.1 {
+                _ = pages.request_in_background(node.pages_with_past());
+                bytes += node.bytes();
+                continue;
+            }
             if leaf.is_only_amended_after(self.since) {
                 _ = pages.request_in_background(leaf.pages().skip(1));
                 continue;

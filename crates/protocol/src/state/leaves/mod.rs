@@ -4,4 +4,5 @@ pub(crate) mod leaf;
 mod level;
 pub(crate) mod node;
 pub(crate) mod nodes;
+pub(crate) mod past;
 pub(crate) mod view;

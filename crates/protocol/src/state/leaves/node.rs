@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Index;
 use crate::base::extension::extension;
 use crate::persist::{Pages, Unread};
-use crate::state::{Leaf, LeafRow, NodeKey, Size};
+use crate::state::{Leaf, LeafRow, NodeKey, Past, Size};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
@@ -54,11 +54,11 @@ pub struct Node<L = Leaf> {
 }
 
 extension! {
-    #[derive(Copy)]
     pub struct NodeExt for NodeImage {
         1 => pub revisions: LeafRevisions,
         /// Set on a [segment](crate::ops::tree::seal). The records with greater revisions were written after it was sealed.
         2 => pub sealed: Revision,
+        3 => pub past: Past,
     }
 }
 extension!(NodeExt for NodeRow);
@@ -210,10 +210,13 @@ impl Node {
     }
 
     /// Returns the node with all its records, or asks for the pages that those are waiting for. What is read does not
-    /// enter the cache.
+    /// enter the cache. It leaves out the records of its past.
     pub fn image(&self, pages: &mut Pages) -> Result<NodeImage, Unread> {
         self.leaf().map_or(Ok(()), |leaf| leaf.request_pages(pages))?;
-        Ok(self.clone().map_leaf(|mut leaf| leaf.fetch(pages).expect("its pages are at hand").clone()))
+        let mut image =
+            self.clone().map_leaf(|mut leaf| leaf.fetch(pages).expect("its pages are at hand").clone());
+        image.forget_past();
+        Ok(image)
     }
 
     /// Whether it is a leaf that is not in memory, and that needs a page which this machine has failed to read.
@@ -226,7 +229,7 @@ impl Node {
     pub fn metadata_bytes(&self) -> usize {
         let key_bytes = |fences: &Fences| fences.bounds().map(Key::heap_bytes).sum::<usize>();
         let undated_bytes = self.undated.as_deref().map_or(0, |span| size_of::<Fences>() + key_bytes(span));
-        METADATA_BYTES + COPIES_OF_A_FENCE * key_bytes(self.fences()) + undated_bytes
+        METADATA_BYTES + COPIES_OF_A_FENCE * key_bytes(self.fences()) + undated_bytes + self.ext.past.memory()
     }
 
     /// Roughly what it takes to send this node.
@@ -234,7 +237,7 @@ impl Node {
         let fact_bytes = 24 + 2 * self.header.fences.low.len();
         fact_bytes
             + match &self.body {
-                Body::Leaf(leaf) => leaf.size().bytes,
+                Body::Leaf(leaf) => leaf.size().bytes + self.ext.past.bytes(),
                 Body::Interior(children) => children.len() * fact_bytes,
             }
     }

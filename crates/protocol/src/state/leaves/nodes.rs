@@ -11,7 +11,7 @@ use super::view::{View, Views};
 use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
-use crate::state::{Body, Leaf, Node, Size, Span};
+use crate::state::{Body, Leaf, Node, Past, Size, Span};
 use crate::storage::segment::{PagePart, ReadAhead, Share};
 use crate::{Index, Moment, Moments};
 
@@ -69,6 +69,7 @@ struct Indexes {
     sparse: BTreeSet<NodeKey>,
     crowded: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
+    with_past: BTreeSet<NodeKey>,
     edited_at: Index,
     /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
     unsaved: VecDeque<(NodeKey, Index)>,
@@ -89,6 +90,7 @@ struct Needs {
     sparse: bool,
     crowded: bool,
     has_duties: bool,
+    has_past: bool,
 }
 
 impl Nodes {
@@ -105,6 +107,7 @@ impl Nodes {
             sparse: BTreeSet::new(),
             crowded: BTreeSet::new(),
             with_duties: BTreeSet::new(),
+            with_past: BTreeSet::new(),
             edited_at: Index::default(),
             unsaved: VecDeque::new(),
         };
@@ -281,6 +284,19 @@ impl Nodes {
 
     pub fn with_duties(&self) -> &BTreeSet<NodeKey> {
         &self.index.with_duties
+    }
+
+    /// The leaves that keep something for a snapshot, even if they are leaving.
+    pub fn with_past(&self) -> &BTreeSet<NodeKey> {
+        &self.index.with_past
+    }
+
+    /// Changes what this replica keeps of a leaf's past.
+    pub fn set_past(&mut self, (_, low): &NodeKey, past: Past) {
+        if let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, Point::At(low)) {
+            self.index.mark_unsaved(slot);
+            self.index.track(&mut slot.node, |node| node.ext.past = past);
+        }
     }
 
     pub fn insert(&mut self, mut node: Node) {
@@ -574,8 +590,9 @@ impl Indexes {
 
     #[inline(always)]
     fn entry(&self, node: &Node) -> Entry {
+        let has_past = node.ext.past.is_kept();
         if node.leaving {
-            return Entry::default();
+            return Entry { needs: Needs { has_past, ..Needs::default() }, ..Entry::default() };
         }
         let size = node.leaf().map(Leaf::size).unwrap_or_default();
         let overfull = match &node.body {
@@ -584,12 +601,12 @@ impl Indexes {
             Body::Interior(children) => (children.len() > self.fanout).then_some(Reverse(u8::MAX)),
         };
         let sparse = match &node.body {
-            Body::Leaf(_) => size.records == 0,
+            Body::Leaf(_) => size.records == 0 && !node.ext.past.has_layers(),
             Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
         let crowded = node.is_segment()
             && (size.bytes > GIANT_SEGMENT_BYTES || node.leaf().is_some_and(Leaf::is_crowded));
-        let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any() };
+        let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any(), has_past };
         let further_leaves = node.further_leaves(size, self.leaf_limits);
         Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
     }
@@ -631,6 +648,7 @@ impl Indexes {
             (&mut self.sparse, before.sparse, after.sparse),
             (&mut self.crowded, before.crowded, after.crowded),
             (&mut self.with_duties, before.has_duties, after.has_duties),
+            (&mut self.with_past, before.has_past, after.has_past),
         ];
         for (set, was, is) in sets {
             match (was, is) {

@@ -151,7 +151,7 @@ mod tests {
                     _ => {
                         let record = Record::new(&key, Some(b""));
                         nodes.edit(Level::LEAF, Point::At(&key), at, |leaf| {
-                            write::change_leaf(record, Default::default(), leaf)
+                            write::change_leaf(record, Default::default(), leaf, crate::state::Pins::NONE)
                         });
                     }
                 }
@@ -193,7 +193,9 @@ mod tests {
         let (nodes, point) = (&mut state.nodes, Point::At(b"k"));
         let put = |at, nodes: &mut Nodes| {
             let record = Record::new(b"k", Some(b""));
-            nodes.edit(Level::LEAF, point, at, |leaf| write::change_leaf(record, Default::default(), leaf));
+            nodes.edit(Level::LEAF, point, at, |leaf| {
+                write::change_leaf(record, Default::default(), leaf, crate::state::Pins::NONE)
+            });
         };
         put(Index(10), nodes);
         nodes.rearrange(point, |leaf| _ = leaf.save(Index::FOUNDING, &mut pages));

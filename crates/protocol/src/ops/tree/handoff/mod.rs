@@ -38,7 +38,7 @@ use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::Applied;
 use crate::ops::travel::{self, Arrival, Event};
 use crate::persist::{Pages, Unread};
-use crate::state::{Duties, GroupState, Leaf, Node, Nodes, Outgoing};
+use crate::state::{Duties, GroupState, Node, Nodes, Outgoing};
 use crate::{Index, Limits, Moment};
 
 impl Run {
@@ -80,8 +80,8 @@ impl Run {
     /// Asks for the pages of those of the run's leaves that are not in memory, and says whether they are all at hand.
     /// It is one request, so that the pages which come first are kept until the last has come.
     fn request_pages(&self, nodes: &Nodes, pages: &mut Pages) -> Result<(), Unread> {
-        let leaves = nodes.overlapping(self.level, &self.fences).filter_map(Node::leaf);
-        let ids: Vec<_> = leaves.filter(|leaf| leaf.image().is_none()).flat_map(Leaf::pages).collect();
+        let ids: Vec<_> =
+            nodes.overlapping(self.level, &self.fences).flat_map(Node::pages_with_past).collect();
         pages.request(ids.iter().copied())
     }
 

@@ -10,11 +10,13 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::Handed;
-use crate::ops::travel::kinds::{Histories, Lineages, ParcelIndex, Removals, Revisions, Salvages, WriteIds};
+use crate::ops::travel::kinds::{
+    Histories, Lineages, ParcelIndex, Removals, Revisions, Salvages, Snapshots, WriteIds,
+};
 use crate::ops::travel::{self, Arrival, Departure, Travelling};
 use crate::roster::IndexBuild;
 use crate::state::{
-    Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, RebuiltRanges, Sessions,
+    Body, Givers, GroupState, Leaf, Node, NodeImage, Outgoing, PassedNotes, Pin, RebuiltRanges, Sessions,
     read_ahead,
 };
 use crate::transfer::{Piece, Sender};
@@ -48,6 +50,8 @@ pub enum PayloadItem {
     Rebuilt(RebuiltRanges),
     /// The giver's lineage, unless that is the first. It needs format 10.
     Lineage(rightlink_wire::Lineage),
+    /// The snapshots of the run's keys. It needs format 10.
+    Pins(Vec<Pin>),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -79,7 +83,7 @@ impl PayloadCursor {
                     let rest = Fences { low: low.clone(), high: forwarding.fences.high.clone() };
                     let mut nodes = state.nodes.overlapping(forwarding.level, &rest);
                     let node = nodes.next().expect("a run stays until it has arrived");
-                    let Ok(image) = node.image(&mut env.storage.pages) else {
+                    let Ok(image) = node.image_with_past(&mut env.storage.pages) else {
                         // The page is being read or repaired.
                         return read_ahead(nodes, &mut env.storage.pages);
                     };
@@ -161,6 +165,7 @@ pub fn take_piece(
             PayloadItem::Givers(givers) => Histories::unpack(givers, ledger),
             PayloadItem::Removals(notes) => Removals::unpack(notes, ledger),
             PayloadItem::Lineage(lineage) => Lineages::unpack(lineage, ledger),
+            PayloadItem::Pins(pins) => Snapshots::unpack(pins, ledger),
             PayloadItem::Rebuilt(ranges) => Salvages::unpack(ranges, ledger),
             PayloadItem::End(forwarding)
             | PayloadItem::EndWithIndex(forwarding, _)
@@ -218,7 +223,9 @@ fn make_room(returned: &Fact, at: Index, state: &mut GroupState) {
                 let body = Body::Leaf(leaf.part(&fences, 2));
                 let right = fences.high.key().map(|_| forwarding.link());
                 let header = Header { fences, right, is_root: false, ..node.header.clone() };
-                state.nodes.insert(Node { leaving: true, ext: node.ext, ..Node::new(header, body, at) });
+                let mut ext = node.ext.clone();
+                ext.past = ext.past.part(&header.fences, 2);
+                state.nodes.insert(Node { leaving: true, ext, ..Node::new(header, body, at) });
             }
         }
     }

@@ -1,0 +1,71 @@
+//! Going through the leaves that have a [past](crate::state::Past), to drop what no snapshot needs or the machine has no room for.
+//!
+//! Each replica does this by itself and at its own pace.
+
+use std::ops::Bound;
+
+use rightlink_tree::Level;
+
+use crate::Moment;
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::state::{GroupState, NodeKey};
+
+/// At how many leaves one tick looks, and how many when room is short.
+const LOOKS_A_TICK: usize = 256;
+const HURRIED_LOOKS_A_TICK: usize = 2048;
+/// Clients' reads queue behind what is read for thinning, and wait while it is compared. A leaf counts as the least of these.
+const BYTES_A_TICK: usize = 512 << 10;
+const LEAST_BYTES: usize = 8 << 10;
+
+#[derive(Default)]
+pub struct PastSweep {
+    resume_after: Option<NodeKey>,
+    /// The leaves whose pages are being read.
+    reading: Vec<NodeKey>,
+    /// Bytes that were asked for and that no tick has paid for yet.
+    owed_bytes: usize,
+}
+
+impl PastSweep {
+    pub fn tick(&mut self, state: &mut GroupState, env: &mut Env) {
+        self.owed_bytes = self.owed_bytes.saturating_sub(BYTES_A_TICK);
+        self.reading.retain(|key| matches!(thin(key, state, env), Err(Unread::Reading(_))));
+        if state.nodes.with_past().is_empty() {
+            return;
+        }
+        let is_short = env.health.disk_full || env.storage.cache.metadata(&env.limits).is_near_limit();
+        let looks = if is_short { HURRIED_LOOKS_A_TICK } else { LOOKS_A_TICK };
+        let from = self.resume_after.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let stretch =
+            Vec::from_iter(state.nodes.with_past().range((from, Bound::Unbounded)).take(looks).cloned());
+        self.resume_after = stretch.get(looks - 1).cloned();
+        let may_read = self.reading.is_empty();
+        for key in stretch {
+            let node = state.nodes.get(&key).expect("the index is exact");
+            let past = &node.ext.past;
+            if past.has_layers() && (is_short || past.is_damaged(&env.storage.pages)) {
+                env.moments |= Moment::HistoryGivenUp;
+                state.nodes.set_past(&key, past.forgotten());
+            } else if let Some(pruned) = past.pruned(&state.ledger.ext.pins) {
+                env.hasten_background_work();
+                state.nodes.set_past(&key, pruned);
+            } else if may_read && self.owed_bytes < BYTES_A_TICK && node.has_thick_past() {
+                env.hasten_background_work();
+                self.owed_bytes += node.bytes().max(LEAST_BYTES);
+                if let Err(Unread::Reading(_)) = thin(&key, state, env) {
+                    self.reading.push(key);
+                }
+            }
+        }
+    }
+}
+
+fn thin(key: &NodeKey, state: &mut GroupState, env: &mut Env) -> Result<(), Unread> {
+    debug_assert_eq!(key.0, Level::LEAF);
+    let Some(node) = state.nodes.get(key).filter(|node| node.has_thick_past()) else { return Ok(()) };
+    let thinned = node.thinned_past(&mut env.storage.pages)?;
+    env.moments |= Moment::HistoryThinned;
+    state.nodes.set_past(key, thinned);
+    Ok(())
+}
