@@ -1,36 +1,44 @@
-//! Keeps other depots' keys out of the answers to a caller whose role names depots.
+//! Keeps others' keys out of the answers to a caller whose role names depots or tables.
 //!
-//! Its requests stay within those depots, and so do their rows and cursors. But a route, a path through the tree and a refusal
-//! speak of whole leaves, whose fences may be a neighbour's keys.
+//! Its requests stay within those, and so do their rows and cursors. But a route, a path through the tree and a refusal speak of
+//! whole leaves, whose fences may be a neighbour's keys.
 
-use rightlink_core::Depots;
-use rightlink_wire::{Outcome, Response};
+use rightlink_tree::Fences;
+use rightlink_wire::{Outcome, Response, TABLES_START};
 
-use crate::Role;
+use crate::{Grant, Pass, Role};
 
-impl Role {
-    /// Returns the depots to which the role is confined, if it is.
-    pub fn depots(&self) -> Option<&Depots> {
-        match self {
-            Role::Scanner(grant) | Role::Proxy(grant) => grant.depots.as_ref(),
-            Role::Machine | Role::Admin | Role::Reader | Role::Backup => None,
+pub(crate) fn before_tables() -> Fences {
+    Fences::new(&[], Some(TABLES_START))
+}
+
+impl Pass {
+    /// Returns the least range that has all of its holder's own among these keys of the tree.
+    pub fn narrow(&self, keys: Fences) -> Option<Fences> {
+        match &self.identity().role {
+            Role::Scanner(Grant { depots: Some(depots), .. })
+            | Role::Proxy(Grant { depots: Some(depots), .. }) => {
+                depots.narrow(&keys.intersect(&before_tables())?)
+            }
+            Role::App(grants) => grants.narrow(&keys, |name| self.id_of_table(name)),
+            Role::Machine | Role::Admin | Role::Reader | Role::Backup | Role::Scanner(_) | Role::Proxy(_) => {
+                Some(keys)
+            }
         }
     }
 
-    /// Narrows every range of the response to the role's depots. A narrower route is as good a hint for its keys.
+    /// Narrows every range of the response. A narrower route is as good a hint for its keys.
     #[inline]
     pub fn conceal(&self, response: &mut Response) {
-        let Some(depots) = self.depots() else { return };
         response.route = response.route.take().and_then(|mut route| {
-            route.fences = depots.narrow(&route.fences)?;
+            route.fences = self.narrow(route.fences.clone())?;
             Some(route)
         });
         match &mut response.outcome {
-            Outcome::Located { path } => {
-                path.retain_mut(|fact| depots.narrow(&fact.fences).map(|own| fact.fences = own).is_some())
-            }
+            Outcome::Located { path } => path
+                .retain_mut(|fact| self.narrow(fact.fences.clone()).map(|own| fact.fences = own).is_some()),
             Outcome::Failed(failure) => {
-                failure.range = failure.range.take().and_then(|keys| depots.narrow(&keys))
+                failure.range = failure.range.take().and_then(|keys| self.narrow(keys))
             }
             _ => {}
         }

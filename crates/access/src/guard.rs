@@ -1,7 +1,7 @@
 //! A machine's list of who is inside. A handshake judges a certificate once, but a connection may last for
 //! months, so each holds a [`Pass`] that can be taken away.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
@@ -9,12 +9,13 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_core::admin::AdminRequest;
 use rightlink_core::codec;
-use rightlink_wire::Op;
+use rightlink_core::roster::Catalogue;
+use rightlink_wire::{Op, Scope, TableId};
 use rustls::pki_types::CertificateDer;
 
 use crate::credentials::lock;
 use crate::expiry::Expiry;
-use crate::{AccessError, Certificate, Credentials, Denied, Identity, Role, Session};
+use crate::{AccessError, Addressing, Certificate, Credentials, Denied, Identity, Role, Session};
 
 /// Why a request on a [provisional](Pass::is_provisional) pass is refused.
 pub const UNINFORMED: &str = "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
@@ -39,6 +40,8 @@ struct Trust {
     for_roster_changes: AtomicBool,
     /// See [`Guard::note_majority`].
     majority_heard_at: Mutex<Option<(Instant, SystemTime)>>,
+    /// No right depends on these. A caller's routes are [narrowed](Pass::narrow) to its tables, and left out if those are unknown.
+    tables: Mutex<BTreeMap<String, TableId>>,
 }
 
 #[derive(Default)]
@@ -176,6 +179,10 @@ impl Guard {
         }
     }
 
+    pub fn set_tables(&self, catalogue: &Catalogue) {
+        *lock(&self.trust.tables) = catalogue.iter().map(|table| (table.name.clone(), table.id)).collect();
+    }
+
     /// Voids the passes whose certificates have expired, or whose authority is no longer trusted.
     pub fn review(&self, now: SystemTime) {
         let edition = self.credentials.current();
@@ -256,10 +263,14 @@ impl Pass {
             && codec::decode(request).is_ok_and(|request: AdminRequest| request.is_command())
     }
 
-    /// [`Identity::admit`], for as long as the pass is good.
-    pub fn admit(&self, op: &mut Op) -> Result<(), Denied> {
+    /// [`Identity::admit_at`], for as long as the pass is good.
+    pub fn admit(&self, op: &mut Op, scope: &Scope) -> Result<(), Denied> {
         self.check()?;
-        self.identity().admit(op)
+        self.identity().admit_at(op, Addressing::Stored(scope))
+    }
+
+    pub(crate) fn id_of_table(&self, name: &str) -> Option<TableId> {
+        lock(&self.trust.tables).get(name).copied()
     }
 
     /// `hang_up` ends the connection. It is called on whichever thread voids the pass, or here if one has.

@@ -7,7 +7,7 @@ use rightlink_core::proxy_id;
 use rightlink_wire::{Author, Caller, Op, SessionId};
 use ring::digest;
 
-use crate::Role;
+use crate::{Addressing, Role};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -27,13 +27,18 @@ impl Identity {
         Identity { name: String::new(), role: Role::Admin }
     }
 
-    /// Checks the operation against the role, and moves a write's id into a session that is this caller's own.
+    /// Does as [`Identity::admit_at`], for the default table.
     pub fn admit(&self, op: &mut Op) -> Result<(), Denied> {
+        self.admit_at(op, Addressing::DEFAULT)
+    }
+
+    /// Checks the operation against the role, and moves a write's id into a session that is this caller's own.
+    pub fn admit_at(&self, op: &mut Op, addressing: Addressing<'_>) -> Result<(), Denied> {
         if self.name.is_empty() {
             return Ok(());
         }
-        self.role.restrict(op);
-        self.role.permits(op).map_err(|limit| Denied(format!("{self} {limit}")))?;
+        self.role.restrict(op, addressing);
+        self.role.permits_at(op, addressing).map_err(|limit| Denied(format!("{self} {limit}")))?;
         // A machine or a proxy passes on writes that have been through here already. Moving their ids again would
         // make a retry that takes another way look like a second write.
         if let Op::Write { id: Some(id), .. } = op

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use x509_parser::pem::Pem;
 
 use crate::role::Grant;
-use crate::{Certificate, Role};
+use crate::{Certificate, Grants, Role};
 
 /// Returns the certificate in `pem`, unless it has expired or its issuer is not among the `trusted`.
 pub(crate) fn still_working(pem: &str, trusted: &str, now: SystemTime) -> Option<Certificate> {
@@ -27,19 +27,24 @@ impl Role {
             (Role::Admin, other) => !other.serves_clients(),
             (Role::Scanner(ours), Role::Scanner(theirs))
             | (Role::Proxy(ours), Role::Scanner(theirs) | Role::Proxy(theirs)) => ours.includes(theirs),
-            (Role::Reader | Role::Backup | Role::Scanner(_) | Role::Proxy(_), _) => self == other,
+            (Role::App(ours), Role::App(theirs)) => ours.include(theirs),
+            (Role::App(ours), Role::Scanner(Grant { depots: Some(depots), rights })) => {
+                ours.include(&Grants::of_scanner(depots.clone(), *rights))
+            }
+            (Role::Reader | Role::Backup, Role::App(theirs)) => theirs.only_read(),
+            (Role::Reader | Role::Backup | Role::Scanner(_) | Role::Proxy(_) | Role::App(_), _) => {
+                self == other
+            }
         }
     }
 }
 
 impl Grant {
     fn includes(&self, other: &Grant) -> bool {
-        let has_depots = self.depots.as_ref().is_none_or(|ours| {
-            let has_run = |run: &std::ops::RangeInclusive<u32>| {
-                ours.iter().any(|own| own.contains(run.start()) && own.contains(run.end()))
-            };
-            other.depots.as_ref().is_some_and(|theirs| theirs.iter().all(has_run))
-        });
+        let has_depots = self
+            .depots
+            .as_ref()
+            .is_none_or(|ours| other.depots.as_ref().is_some_and(|theirs| ours.include(theirs)));
         has_depots && self.rights >= other.rights
     }
 }
@@ -75,6 +80,11 @@ mod tests {
             ("proxy:17", "proxy", true),
             ("proxy", "proxy:17", false),
             ("proxy:17", "admin", false),
+            ("app:loads/17/*=read", "app:loads=write,where", true),
+            ("app:loads=write", "app:loads/17/*=write", false),
+            ("app:loads=write", "reader", false),
+            ("scanner:17", "app:default/17=write,loads=read", true),
+            ("where", "app:default=read", false),
         ] {
             let dir = tempfile::tempdir().unwrap();
             let authority = Authority::create(dir.path()).unwrap();

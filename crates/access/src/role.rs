@@ -6,12 +6,16 @@ use std::str::FromStr;
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::audit::Announcement;
 use rightlink_core::{Depots, codec, id_depot};
-use rightlink_wire::{Access, Condition, Conditional, Keys, Op, Write};
+use rightlink_wire::{Access, Condition, Conditional, Keys, Op, RESERVED_START, Scope, Write};
+
+use crate::grants::WHERE;
+use crate::{Addressing, Grants};
 
 /// The ending of a scanner's or a proxy's role that adds the right to erase.
 const ERASE: &str = "+erase";
 /// The ending that takes away the rights to overwrite and to delete.
 const ADD_ONLY: &str = "+add-only";
+const ONLY_DEFAULT: &str = "may use only the default table";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -28,6 +32,8 @@ pub enum Role {
     /// Passes on others' requests for the keys of some depots, or for any key if none are named. It also reads the
     /// roster, which lists the revoked names.
     Proxy(Grant),
+    /// An application, with rights to some tables or to parts of them.
+    App(Grants),
 }
 
 /// What a scanner or a proxy may do with records.
@@ -67,19 +73,21 @@ impl Role {
         matches!(self, Role::Machine | Role::Proxy(_))
     }
 
-    fn is_add_only(&self) -> bool {
+    fn is_add_only(&self, write: &Write, addressing: Addressing<'_>) -> bool {
         matches!(self, Role::Scanner(grant) | Role::Proxy(grant) if grant.rights == WriteRights::AddOnly)
+            || matches!(self, Role::App(grants) if grants.only_adds(write.declaration().keys, addressing))
     }
 
     /// Gives a put without a condition the one under which an add-only role may make it. So its program needs no change.
-    pub(crate) fn restrict(&self, op: &mut Op) {
-        if let Op::Write { write: Write::Atomic(atomic), .. } = op
-            && self.is_add_only()
+    pub(crate) fn restrict(&self, op: &mut Op, addressing: Addressing<'_>) {
+        if let Op::Write { write, .. } = op
+            && self.is_add_only(write, addressing)
+            && let Write::Atomic(atomic) = write
         {
             atomic.restrict_to_adding();
         }
         if let Op::Write { write, .. } = op
-            && self.is_add_only()
+            && self.is_add_only(write, addressing)
             && let (Keys::One(key), Some(value), None) =
                 (write.declaration().keys, write.value(), write.condition())
         {
@@ -92,8 +100,13 @@ impl Role {
         }
     }
 
-    /// The error says where the role ends, as the rest of a sentence about the caller.
+    /// Does as [`Role::permits_at`], for the default table.
     pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
+        self.permits_at(op, Addressing::DEFAULT)
+    }
+
+    /// The error says where the role ends, as the rest of a sentence about the caller.
+    pub fn permits_at(&self, op: &Op, addressing: Addressing<'_>) -> Result<(), &'static str> {
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
         let access = op.declaration().access;
         match (self, op) {
@@ -122,6 +135,7 @@ impl Role {
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
                 Ok(AdminRequest::Naming(NamingRequest::ReportUnnamed(_))) => Ok(()),
+                Ok(AdminRequest::Tables(_)) => require(depots.is_none(), ONLY_DEFAULT),
                 Ok(
                     AdminRequest::Scatter(keys)
                     | AdminRequest::Announce {
@@ -144,12 +158,28 @@ impl Role {
                 }
                 _ => Err("may not operate the cluster"),
             },
-            (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
+            (Role::Scanner(_) | Role::App(_), Op::Admin(request)) => match (self, codec::decode(request)) {
+                (Role::App(grants), Ok(AdminRequest::Tables(Some(name)))) => {
+                    require(grants.names(&name), "has no right to that table")
+                }
+                (_, Ok(AdminRequest::Tables(Some(_)))) => Err(ONLY_DEFAULT),
+                _ => Err("may not inspect or operate the cluster"),
+            },
+            (Role::App(grants), op) => grants.permit(access, op.declaration().keys, addressing),
 
             (Role::Scanner(grant) | Role::Proxy(grant), op) => {
                 self.has_right(grant.rights, access)?;
                 let Some(depots) = &grant.depots else { return Ok(()) };
-                stays_within(depots, op.declaration().keys)?;
+                // The keys of all other tables begin as those of the last depot do.
+                let keys = op.declaration().keys;
+                match addressing {
+                    Addressing::Stored(Scope::Default) => stays_within(depots, keys)?,
+                    Addressing::Stored(Scope::Tree) => {
+                        stays_within(depots, keys)?;
+                        require(keys.end_by(RESERVED_START), ONLY_DEFAULT)?
+                    }
+                    Addressing::Stored(Scope::Table(_)) | Addressing::Within(..) => return Err(ONLY_DEFAULT),
+                }
                 // A proxy's ids are taken as they come, so it could use up those of keys that are not its own.
                 let shares_ids = matches!(op, Op::Write { write, .. } if id_depot(write).is_none());
                 require(
@@ -207,6 +237,8 @@ impl fmt::Display for Role {
             Role::Backup => f.write_str("backup"),
             Role::Scanner(grant) => write!(f, "scanner{grant}"),
             Role::Proxy(grant) => write!(f, "proxy{grant}"),
+            Role::App(grants) if grants.to_string() == WHERE => f.write_str(WHERE),
+            Role::App(grants) => write!(f, "app:{grants}"),
         }
     }
 }
@@ -223,6 +255,12 @@ impl FromStr for Role {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Role, String> {
+        if let Some(grants) = text.strip_prefix("app:").or((text == WHERE).then_some(text)) {
+            return grants.parse().map(Role::App);
+        }
+        if let Some(depots) = text.strip_prefix("reader:") {
+            return Ok(Role::App(Grants::reading(depots.parse()?)));
+        }
         let strip = |rights: WriteRights| Some((text.strip_suffix(rights.ending())?, rights));
         let (stem, rights) = strip(WriteRights::Erase)
             .or(strip(WriteRights::AddOnly))
@@ -237,7 +275,7 @@ impl FromStr for Role {
             (_, "scanner") if depots.is_some() => grant().map(Role::Scanner),
             (_, "proxy") => grant().map(Role::Proxy),
             _ => Err(format!(
-                "`{text}` is not a role: write machine, admin, reader, backup, scanner:DEPOTS, proxy or proxy:DEPOTS. \
+                "`{text}` is not a role: write machine, admin, reader, reader:DEPOTS, backup, where, app:TABLE=RIGHT, scanner:DEPOTS, proxy or proxy:DEPOTS. \
                  Add {ERASE} to one of the last three if it is to delete ranges, or {ADD_ONLY} if it is only to add records"
             )),
         }

@@ -7,6 +7,7 @@ use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::audit::{Act, Announcement, AuditEntry, AuditPage, EntryId, without_repeats};
+use rightlink_protocol::roster::TableChange;
 use rightlink_wire::{Address, Author};
 use serde_json::{Value, json};
 
@@ -138,6 +139,22 @@ fn what(act: &Act) -> String {
         }
         Act::Set(Setting::ParcelIndex(is_on)) => {
             format!("parcel-index {}", if *is_on { "on" } else { "off" })
+        }
+        Act::Set(Setting::Table(name, change)) => {
+            let retention =
+                change.retention().map(|retention| format!(" --retention {}", retention.span_text()));
+            match change {
+                TableChange::Create { is_timed, is_atomic, .. } => format!(
+                    "{name} --key {}{}{}",
+                    if *is_timed { "timed" } else { "bytes" },
+                    if *is_atomic { " --atomic" } else { "" },
+                    retention.unwrap_or_default()
+                ),
+                TableChange::Retain(..) => {
+                    format!("{name}{}", retention.unwrap_or(" --retention off".into()))
+                }
+                TableChange::Drop(_) => name.clone(),
+            }
         }
         Act::Set(Setting::MaxHold(span)) => format!("max-hold {}", format_duration(*span)),
         Act::Set(Setting::Revoke(name) | Setting::Reinstate(name) | Setting::Release(name)) => name.clone(),

@@ -51,7 +51,7 @@ impl Fate {
 pub fn describe_expired(records: u64) -> String {
     format!(
         "Left out {} that had already expired under this cluster's retention. To store such records, lengthen it or run \
-         `rightlink set retention off`, and repeat this command.",
+         `rightlink set retention off` or `rightlink table set NAME --retention off`, and repeat this command.",
         count(records, "record")
     )
 }
@@ -72,10 +72,11 @@ pub async fn scatter(client: &Client, range: &Fences, records: &[Record<'_>]) {
 }
 
 /// Divides ascending records into the batches that [`fill_all`] sends. A record that is alone in its batch is left out.
-pub fn batches(records: &[Record<'_>]) -> Vec<Range<usize>> {
+/// Each key grows by `prefix_bytes` when it is sent.
+pub fn batches(records: &[Record<'_>], prefix_bytes: usize) -> Vec<Range<usize>> {
     let (mut batches, mut start, mut bytes) = (Vec::new(), 0, 0);
     for (index, &(key, value)) in records.iter().enumerate() {
-        let row_bytes = rightlink_tree::Record::new(key, Some(value)).packed_len();
+        let row_bytes = rightlink_tree::Record::new(key, Some(value)).packed_len() + prefix_bytes;
         if bytes + row_bytes > Fill::MAX_BYTES {
             batches.push(start..index);
             (start, bytes) = (index, 0);
@@ -200,7 +201,7 @@ mod tests {
     fn the_records_of_declined_batches_and_those_too_large_for_one_are_left_for_puts() {
         let value = |kib: usize| &[7; 64 << 10][..kib << 10];
         let records = [30, 30, 64, 30, 30, 20, 20, 20].map(|kib| (&b"key"[..], value(kib)));
-        let (batches, mut stored) = (batches(&records), 0);
+        let (batches, mut stored) = (batches(&records, 0), 0);
         assert_eq!(batches, [0..2, 3..5, 5..8]);
         let fill = |number, _| std::future::ready(Ok(number != 1));
         let left = fill_all(&records, &batches, fill, |count| stored += count).now_or_never().unwrap();

@@ -4,10 +4,11 @@ use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_client::{Client, Error, Scan, ScanKey};
+use rightlink_client::{Client, Error, Scan};
 use rightlink_tree::{Fences, Key};
 
 use crate::failure::{Exit, Result};
+use crate::notation::{KeyForm, Notation};
 use crate::output::{count, note};
 
 /// Counting reads every record, and there may be billions. After this long, a lower bound has to do.
@@ -67,10 +68,11 @@ impl Selection for Fences {
 pub async fn show(client: &Client, selection: &impl Selection) {
     let mut tally = Tally::default();
     let ending = tally.count(client, selection).await;
+    let notation = Notation { hex: false, form: KeyForm::of(client.current_table()) };
     let records = count(tally.records, "record");
-    let ends = (tally.ends.map(|ends| ends.map(|key| ScanKey::show_key(&key))))
+    let ends = (tally.ends.map(|ends| ends.map(|key| notation.show_key(&key))))
         .map_or(String::new(), |[first, last]| format!(", from {first} to {last}"));
-    let cursor = ScanKey::show_range(&Fences::new(&tally.cursor, None));
+    let cursor = notation.show_range(&Fences::new(&tally.cursor, None));
     note(match ending {
         Ok(true) => format!("That removes {records} now{ends}."),
         Ok(false) => {

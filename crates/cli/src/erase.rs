@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
+use rightlink_access::Addressing;
 use rightlink_client::{Client, Error, FailureKind, Scan, ScanKey};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Write};
@@ -14,7 +15,9 @@ pub fn require_right(target: &Target, range: &Fences) -> Result {
     let Some(credentials) = target.credentials()? else { return Ok(()) };
     let (from, to) = bounds(range);
     let mut op = Op::Write { id: None, write: Write::Clear { from, to } };
-    let admitted = credentials.certificate().identity.admit(&mut op);
+    let addressing =
+        target.table().map_or(Addressing::DEFAULT, |table| Addressing::Within(table.name(), table.id()));
+    let admitted = credentials.certificate().identity.admit_at(&mut op, addressing);
     Ok(admitted
         .map_err(|denied| Error::Refused { reason: denied.0.into(), kind: Some(FailureKind::Denied) })?)
 }

@@ -4,27 +4,106 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStringExt;
 
 use bytes::Bytes;
-use rightlink_client::ScanKey;
+use rightlink_client::{ScanKey, Table};
 use rightlink_tree::Fences;
 
 use crate::failure::{Exit, Result};
+use crate::target::Target;
+use crate::time_unit::TimeUnit;
 
 /// The flag of the commands that take or print keys. Whatever key one prints, the others read.
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Notation {
     /// Give and print keys, bounds and values in hexadecimal, which can hold any bytes
     #[arg(long)]
     pub hex: bool,
+    #[arg(skip)]
+    pub form: KeyForm,
+}
+
+/// What the keys of the command's table are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum KeyForm {
+    /// Those of the default table: scans, or text.
+    #[default]
+    Scans,
+    Timed,
+    Bytes,
+}
+
+impl KeyForm {
+    pub fn of(table: Option<&Table>) -> KeyForm {
+        table.map_or(
+            KeyForm::Scans,
+            |table| if table.kind().is_timed { KeyForm::Timed } else { KeyForm::Bytes },
+        )
+    }
+
+    /// Returns what the first and the last field of a timed key are called.
+    pub fn field_names(self) -> [&'static str; 2] {
+        if self == KeyForm::Timed { ["series", "id"] } else { ["depot", "parcel"] }
+    }
+}
+
+/// The flag of the commands that work on the keys of one table.
+#[derive(clap::Args)]
+pub struct InTable {
+    /// The table. In one of bytes a key is taken as typed, and in a timed one it is SERIES/TIME/ID [default: default]
+    #[arg(long, value_name = "NAME")]
+    table: Option<String>,
+}
+
+impl InTable {
+    /// Has the command's clients be for the table, and returns the notation for its keys.
+    pub async fn enter(&self, target: &Target, notation: Notation) -> Result<Notation> {
+        if let Some(name) = &self.table {
+            target.enter_table(name).await?;
+        }
+        Ok(Notation { form: KeyForm::of(target.table()), ..notation })
+    }
 }
 
 impl Notation {
     pub fn key(self, text: &str) -> Result<Bytes> {
-        if self.hex { unhex(text) } else { ScanKey::parse_key(text).map_err(|e| Exit::BadInput.because(e)) }
+        match self.form {
+            _ if self.hex => unhex(text),
+            KeyForm::Bytes => Ok(ScanKey::parse_bytes(text)),
+            KeyForm::Timed if text.matches('/').count() < 2 => Err(Exit::BadInput.because(format!(
+                "`{}` is no key of a timed table: write SERIES/TIME/ID, such as 17/2027-01-01T08:00:00Z/a",
+                text.escape_debug()
+            ))),
+            KeyForm::Scans | KeyForm::Timed => {
+                ScanKey::parse_key(text).map_err(|e| Exit::BadInput.because(e))
+            }
+        }
     }
 
     /// Reads an end of a range. Unlike a key, it may stop after the depot or the time.
     pub fn bound(self, text: &str) -> Result<Bytes> {
-        if self.hex { unhex(text) } else { ScanKey::parse_bound(text).map_err(|e| Exit::BadInput.because(e)) }
+        if self.hex || self.form == KeyForm::Bytes {
+            return self.key(text);
+        }
+        ScanKey::parse_bound(text).map_err(|e| Exit::BadInput.because(e))
+    }
+
+    /// Reads the bounds of `--from` and `--to`, in which a time that is a number counts this unit.
+    pub fn range(
+        self,
+        from: Option<&str>,
+        to: Option<&str>,
+        unit: TimeUnit,
+    ) -> Result<(Bytes, Option<Bytes>)> {
+        let bound = |text: &str| match self.form {
+            KeyForm::Bytes => self.bound(text),
+            KeyForm::Scans | KeyForm::Timed => self.bound(&unit.settle(text)?),
+        };
+        Ok((bound(from.unwrap_or_default())?, to.map(bound).transpose()?))
+    }
+
+    /// Fails if the keys have no depots and times, which `what` needs.
+    pub fn require_times(self, what: &str) -> Result {
+        let problem = || format!("{what} needs timed keys, and this table's are bytes. Nothing was changed.");
+        (self.form != KeyForm::Bytes).then_some(()).ok_or_else(|| Exit::BadInput.because(problem()))
     }
 
     pub fn parcel(self, text: OsString) -> Result<Bytes> {
@@ -40,16 +119,26 @@ impl Notation {
     }
 
     pub fn show_key(self, key: &[u8]) -> String {
-        if self.hex { hex::encode(key) } else { ScanKey::show_key(key) }
+        match self.form {
+            _ if self.hex => hex::encode(key),
+            KeyForm::Bytes => ScanKey::show_bytes(key),
+            KeyForm::Scans | KeyForm::Timed => ScanKey::show_key(key),
+        }
     }
 
     pub fn show_bound(self, bound: &[u8]) -> String {
-        if self.hex { hex::encode(bound) } else { ScanKey::show(bound) }
+        if self.hex || self.form == KeyForm::Bytes { self.show_key(bound) } else { ScanKey::show(bound) }
     }
 
     pub fn show_range(self, range: &Fences) -> String {
-        let high = range.high.key().map(|high| hex::encode(&high[..])).unwrap_or_default();
-        if self.hex { format!("{}..{high}", hex::encode(&range.low[..])) } else { ScanKey::show_range(range) }
+        match self.form {
+            _ if self.hex => {
+                let high = range.high.key().map(|high| hex::encode(&high[..])).unwrap_or_default();
+                format!("{}..{high}", hex::encode(&range.low[..]))
+            }
+            KeyForm::Bytes => ScanKey::show_range_of_bytes(range),
+            KeyForm::Scans | KeyForm::Timed => ScanKey::show_range(range),
+        }
     }
 
     /// A value on one line. It must not be able to break the line, or to send the terminal commands.

@@ -10,24 +10,46 @@ use jiff::fmt::temporal::DateTimePrinter;
 use rightlink_client::{Revision, ScanKey};
 use rightlink_wire::scan_fields;
 
+use crate::notation::{KeyForm, Notation};
 use crate::spreadsheet::{has_formula, is_rounded_number, may_change};
 use crate::time_unit;
 
-pub const CSV_HEADER: &str = "depot,time,parcel,value,key_hex,value_hex";
 /// It tells bytes that are empty from a cell that is, and keeps other programs from taking the digits for a number.
 pub const CSV_HEX_PREFIX: &str = r"\x";
 /// It takes the place of [`CSV_HEX_PREFIX`] where the row has the same bytes as text, so an empty cell there has been emptied.
 pub const CSV_REPEATED_HEX_PREFIX: &str = r"\X";
 
+pub fn csv_header(form: KeyForm) -> String {
+    let [depot, parcel] = form.field_names();
+    let key = if form == KeyForm::Bytes { "key".into() } else { format!("{depot},time,{parcel}") };
+    key + ",value,key_hex,value_hex"
+}
+
 /// Appends a line of JSON. With `hex`, both `key_hex` and `value_hex` are always given.
-pub fn write_json(out: &mut String, key: &[u8], value: &[u8], revision: Option<Revision>, hex: bool) {
-    let is_key_exact = match scan_fields(key) {
-        Some((depot, micros, parcel)) => {
+pub fn write_json(
+    out: &mut String,
+    key: &[u8],
+    value: &[u8],
+    revision: Option<Revision>,
+    notation: Notation,
+) {
+    let Notation { hex, form } = notation;
+    let is_key_exact = match (form, scan_fields(key)) {
+        (KeyForm::Bytes, _) => {
+            *out += r#"{"key":"#;
+            push_json_text(out, key)
+        }
+        (KeyForm::Scans, Some((depot, micros, parcel))) => {
             _ = write!(out, r#"{{"depot":{depot},"micros":{micros},"parcel":"#);
             push_json_text(out, parcel) && !time_unit::is_ambiguous(micros)
         }
-        None => {
-            *out += r#"{"depot":null,"micros":null,"parcel":null,"key":"#;
+        (KeyForm::Timed, Some((series, micros, id))) => {
+            _ = write!(out, r#"{{"series":{series},"micros":{micros},"id":"#);
+            push_json_text(out, id) && !time_unit::is_ambiguous(micros)
+        }
+        (_, None) => {
+            let [depot, parcel] = form.field_names();
+            _ = write!(out, r#"{{"{depot}":null,"micros":null,"{parcel}":null,"key":"#);
             push_json_text(out, ScanKey::show_key(key).as_bytes());
             false
         }
@@ -82,22 +104,24 @@ fn push_json_text(out: &mut String, bytes: &[u8]) -> bool {
 
 /// Appends a row of CSV under [`CSV_HEADER`]. A parcel or a value is given as text or in hexadecimal. If a spreadsheet
 /// may change the text, it is given in both ways, so that `import` notices.
-pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], hex: bool) {
+pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], Notation { hex, form }: Notation) {
     const TIMES: DateTimePrinter = DateTimePrinter::new().precision(Some(6));
-    let scan = scan_fields(key);
+    let is_timed = form != KeyForm::Bytes;
+    let scan = scan_fields(key).filter(|_| is_timed);
     if let Some((depot, micros, _)) = scan {
         _ = write!(out, "{depot},");
         let time = Timestamp::from_microsecond(micros as i64).expect("a scan's time can be written");
         TIMES.print_timestamp(&time, &mut *out).expect("a string takes any text");
-    } else {
+    } else if is_timed {
         out.push(',');
     }
-    let parcel = scan
-        .and_then(|(.., parcel)| csv_text(parcel))
-        .filter(|parcel| !hex && !parcel.contains('\n') && !is_rounded_number(parcel));
+    let parcel =
+        if is_timed { scan.map(|(.., parcel)| parcel) } else { Some(key).filter(|key| !key.is_empty()) }
+            .and_then(csv_text)
+            .filter(|parcel| !hex && !parcel.contains('\n') && !is_rounded_number(parcel));
     let text = csv_text(value).filter(|_| !hex);
-    for cell in [parcel, text] {
-        out.push(',');
+    for (cell, is_first) in [(parcel, !is_timed), (text, false)] {
+        out.extend((!is_first).then_some(','));
         push_csv_cell(out, cell.unwrap_or_default());
     }
     for (bytes, as_text) in [(key, parcel), (value, text)] {
@@ -140,8 +164,8 @@ mod tests {
 
     fn lines(key: &[u8], value: &[u8]) -> String {
         let mut out = String::new();
-        write_json(&mut out, key, value, None, false);
-        write_csv(&mut out, key, value, false);
+        write_json(&mut out, key, value, None, Notation::default());
+        write_csv(&mut out, key, value, Notation::default());
         out
     }
 

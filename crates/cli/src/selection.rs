@@ -15,7 +15,7 @@ pub struct Flags {
     #[arg(long, value_name = "K")]
     to: Option<String>,
     /// Only these depots, such as 3,17,40-49
-    #[arg(long, value_name = "LIST")]
+    #[arg(long, alias = "series", value_name = "LIST")]
     depots: Option<Depots>,
     /// The first time to include at each depot. A date alone is its midnight in UTC
     #[arg(long, value_name = "TIME")]
@@ -30,8 +30,10 @@ pub struct Flags {
 impl Flags {
     pub fn read(self, notation: Notation) -> Result<Selection> {
         let Flags { from, to, depots, since, until, unit } = self;
-        let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
-        let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
+        let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
+        if depots.is_some() || since.is_some() || until.is_some() {
+            notation.require_times("a selection by depot or time")?;
+        }
         let [since, until] = [since, until].map(|time| time.map(|time| unit.bound(&time)).transpose());
         let (since, until) = (since?, until?);
         if since.zip(until).is_some_and(|(since, until)| since >= until) {

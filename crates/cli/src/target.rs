@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use clap::ArgMatches;
 use rightlink_census::Fleet;
-use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options};
+use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options, Table};
 use rightlink_protocol::roster::bounds::MAX_SPAN;
-use rightlink_wire::{Address, parse_address};
+use rightlink_wire::{Address, DEFAULT_TABLE, parse_address};
 
 use crate::failure::{Exit, Result};
 
@@ -26,6 +26,9 @@ pub struct Target {
     /// Shared by all of the command's connections, so that they all reach the same cluster.
     #[arg(skip)]
     binding: OnceLock<Binding>,
+    /// The table for which its clients are, unless that is the default one. `None` stands for all of them.
+    #[arg(skip)]
+    table: OnceLock<Option<Table>>,
     /// How long to keep trying each request, such as 500ms or 1m
     #[arg(long, global = true, value_name = "DURATION", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,
@@ -102,7 +105,29 @@ impl Target {
     pub async fn client_of(&self, addresses: &[Address]) -> Result<Client> {
         let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
         let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
-        Ok(Client::connect(addresses, options).await?.outwaiting_writes(true))
+        let client = Client::connect(addresses, options).await?.outwaiting_writes(true);
+        Ok(match self.table.get() {
+            Some(None) => client.with_all_tables(),
+            _ => client.with_table(self.table().cloned()),
+        })
+    }
+
+    /// Has all of the command's later clients be for the table of this name.
+    pub async fn enter_table(&self, name: &str) -> Result {
+        if name != DEFAULT_TABLE {
+            let table = self.client().await?.table(name).await?.current_table().cloned();
+            self.table.set(table).expect("a command has one table");
+        }
+        Ok(())
+    }
+
+    /// Has them use the keys of all tables, as those are stored.
+    pub fn enter_all_tables(&self) {
+        self.table.set(None).expect("a command has one table");
+    }
+
+    pub fn table(&self) -> Option<&Table> {
+        self.table.get()?.as_ref()
     }
 
     pub fn fleet(&self) -> Result<Fleet> {

@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
+use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
 use crate::{
     AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
@@ -79,6 +80,7 @@ pub struct Client {
     principal: Option<Arc<dyn Principal>>,
     pub(crate) receipt_log: Option<ReceiptLog>,
     pub(crate) reads_at: Option<crate::snapshots::ReadsAt>,
+    pub(crate) space: KeySpace,
 }
 
 impl Client {
@@ -130,6 +132,7 @@ impl Client {
             principal: None,
             receipt_log: None,
             reads_at: None,
+            space: KeySpace::Default,
         })
     }
 
@@ -305,7 +308,7 @@ impl Client {
     /// given to machines that have room, so that many ranges can be loaded at once and none has to move later.
     /// It changes no record, so a load can go on if it fails.
     pub async fn scatter(&self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
-        self.call(Op::from(&AdminRequest::Scatter(Fences::new(from, to)))).await.map(drop)
+        self.call(Op::from(&AdminRequest::Scatter(self.space.in_tree(Fences::new(from, to))))).await.map(drop)
     }
 
     /// Puts an act into the audit trail that no machine could tell by itself. It exists for `rightlink restore` and `cert`.
@@ -367,8 +370,10 @@ impl Client {
     /// A put or a delete, for a program that passes on the writes of others. With the `id` that its author
     /// gave it, the write applies at most once however many clients pass it on.
     pub async fn write(&self, id: Option<WriteId>, write: Write) -> Result<(), Error> {
+        let changes_nothing = matches!(write, Write::Reserve { .. });
         match self.call(Op::Write { id, write }).await?.outcome {
             Outcome::Written => Ok(()),
+            Outcome::Kept if changes_nothing => Ok(()),
             _ => Err(mismatch(true)),
         }
     }
@@ -403,7 +408,7 @@ impl Client {
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
-        let (op, misuse) = match self.reads_at.as_ref() {
+        let (mut op, misuse) = match self.reads_at.as_ref() {
             None => (op, None),
             Some(at) => at.wrap(op).map_or_else(|misuse| (Op::Ping, Some(Box::new(misuse))), |op| (op, None)),
         };
@@ -426,9 +431,15 @@ impl Client {
             nonce: self.nonce,
             change,
             earlier_gaps: Duration::ZERO,
+            space: self.space.clone(),
         };
-        let is_sent =
-            !is_halted && misuse.is_none() && self.calls.send(Call { op, deadline, grace, caller }).is_ok();
+        let is_sent = !is_halted
+            && misuse.is_none()
+            && match self.space.enter(&mut op) {
+                Ok(()) => self.calls.send(Call { op, deadline, grace, caller }).is_ok(),
+                Err(error) => caller.reply.send(Err(error)).is_ok(),
+            };
+        let table = self.space.table().map(crate::Table::id);
         let Client { outwaits_writes, timeout, .. } = *self;
         let receipt_log = self.receipt_log.clone();
         async move {
@@ -438,7 +449,10 @@ impl Client {
             if !is_sent {
                 return Err(Error::unanswered(if is_halted { HALTED } else { STOPPED }));
             }
-            let answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
+            let mut answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
+            if let (Some(table), Ok(answer)) = (table, &mut answer) {
+                answer.leave(table);
+            }
             if outwaits_writes && matches!(answer, Err(Error::Unknown { .. })) {
                 // Boxed, so that a timer does not enlarge the future of every call.
                 Box::pin(tokio::time::sleep_until((Instant::now() + timeout).min(deadline + grace))).await;

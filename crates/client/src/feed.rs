@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::mismatch;
 use crate::driver::Answer;
-use crate::{Client, Error, ScanKey};
+use crate::{Client, Error, ScanKey, Table};
 
 const BEGIN_AGAIN: &str = "Discard your copy, and begin again without a cursor";
 
@@ -50,7 +50,13 @@ impl Client {
         until: Until,
     ) -> Result<Feed, Error> {
         let is_resumed = cursor.is_some();
-        let cursor = cursor.map_or(Ok(Cursor::new(from, to)), decode)?;
+        let cursor = cursor.map_or(Ok(self.own(Cursor::new(from, to))), decode)?;
+        if cursor.table != self.current_table().map(Table::id) {
+            let reason = "the cursor is for another table, or for one of this name that has been dropped";
+            return Err(Error::Invalid {
+                reason: Reason::StaleCursor.saying(format!("{reason}. {BEGIN_AGAIN}")),
+            });
+        }
         if *cursor.range() != Fences::new(from, to) {
             let reason = format!("the cursor is for another range, {}", ScanKey::show_range(cursor.range()));
             return Err(Error::Invalid { reason: reason.into() });
@@ -71,7 +77,8 @@ impl Client {
     /// Returns a cursor from which [`Client::changes`] reads at least every write and delete in `[from, to)` that is made after this
     /// returns. It reads no records. So a copy can be made by scans, side by side, and then be kept up to date.
     pub async fn present_cursor(&self, from: &[u8], to: Option<&[u8]>) -> Result<Vec<u8>, Error> {
-        let mut feed = self.changes(from, to, Some(&Cursor::past_all(from, to).encode()), Until::CaughtUp)?;
+        let mut feed =
+            self.changes(from, to, Some(&self.own(Cursor::past_all(from, to)).encode()), Until::CaughtUp)?;
         let mut give_up_at = Instant::now() + self.timeout;
         while let Some(update) = feed.next_update().await? {
             match update {
@@ -82,6 +89,11 @@ impl Client {
             }
         }
         Ok(feed.poller.cursor().found().encode())
+    }
+
+    fn own(&self, mut cursor: Cursor) -> Cursor {
+        cursor.table = self.current_table().map(Table::id);
+        cursor
     }
 
     /// Has expiry wait for a reader that has got to this place, or with none no longer. It exists for `rightlink backup`.

@@ -93,12 +93,31 @@ impl ScanKey {
 
     /// `LOW..HIGH`, leaving out a side that is the end of the key space.
     pub fn show_range(range: &Fences) -> String {
-        let low = ScanKey::show(&range.low);
-        match range.high.key() {
-            Some(high) => format!("{low}..{}", ScanKey::show(high)),
-            None if low.is_empty() => "all keys".into(),
-            None => format!("{low}.."),
-        }
+        show_range_with(range, ScanKey::show)
+    }
+
+    /// Reads a key or a bound in a table of bytes. It is taken as typed, except that `\xNN` stands for any byte.
+    pub fn parse_bytes(text: &str) -> Bytes {
+        unescape(text).into()
+    }
+
+    /// Returns what [`ScanKey::parse_bytes`] reads.
+    pub fn show_bytes(key: &[u8]) -> String {
+        // A hyphen would be taken for a flag.
+        key.strip_prefix(b"-").map_or_else(|| escape(key), |rest| format!(r"\x2d{}", escape(rest)))
+    }
+
+    pub fn show_range_of_bytes(range: &Fences) -> String {
+        show_range_with(range, ScanKey::show_bytes)
+    }
+}
+
+fn show_range_with(range: &Fences, show: fn(&[u8]) -> String) -> String {
+    let low = show(&range.low);
+    match range.high.key() {
+        Some(high) => format!("{low}..{}", show(high)),
+        None if low.is_empty() => "all keys".into(),
+        None => format!("{low}.."),
     }
 }
 

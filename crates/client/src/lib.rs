@@ -53,6 +53,7 @@ mod scan;
 mod scan_key;
 mod selection;
 mod snapshots;
+mod tables;
 #[cfg(test)]
 mod tests;
 #[doc(hidden)]
@@ -79,8 +80,9 @@ pub use rightlink_tree::{Fences, Rows};
 pub use rightlink_wire::{
     Action as AtomicAction, Bucket, ChangePage, Condition, Difference, Explanation, FailureKind, Gap,
     Grouping, OpenSnapshot, Page, Reason, Revision, Route, Scan, Snapshot, SnapshotId, Step as AtomicStep,
-    Where, Whereabouts,
+    TableKind, Where, Whereabouts,
 };
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};
 pub use selection::Selection;
+pub use tables::{MAX_TABLE_KEY_BYTES, Table};

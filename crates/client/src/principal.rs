@@ -1,6 +1,6 @@
 //! Calls that a program makes on somebody else's behalf.
 
-use rightlink_core::Depots;
+use rightlink_tree::Fences;
 use rightlink_wire::{CallerNumber, Via};
 
 /// Whoever a call is really for. See [`Client::on_behalf_of`](crate::Client::on_behalf_of).
@@ -13,9 +13,9 @@ pub trait Principal: Send + Sync {
         None
     }
 
-    /// Returns the depots to which it is confined, if it is. Its errors then name no key of another.
-    fn depots(&self) -> Option<&Depots> {
-        None
+    /// Returns the part of these keys of the tree that its errors may name.
+    fn narrow(&self, keys: Fences) -> Option<Fences> {
+        Some(keys)
     }
 
     /// Returns the way by which its writes have come, which matters if it is a proxy.

@@ -45,7 +45,7 @@ pub async fn serve(
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let number = CallerNumber::new(share.party_number());
     let tab = Tab::new(share);
-    let charged = tab.clone();
+    let (charged, tables) = (tab.clone(), Arc::default());
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
         // Nothing else reads a body, and one that waited unread would not be charged for.
@@ -58,6 +58,7 @@ pub async fn serve(
             lane: lane.clone(),
             number,
             readings: readings.clone(),
+            tables: Arc::clone(&tables),
         };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));

@@ -21,6 +21,7 @@ mod member;
 mod refusal;
 mod socket;
 mod tab;
+mod tables;
 mod visitor;
 mod worker;
 

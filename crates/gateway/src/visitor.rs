@@ -6,9 +6,11 @@ use std::sync::Arc;
 use rightlink_access::{Denied, Pass};
 use rightlink_client::{Client, Principal};
 use rightlink_server::Readings;
+use rightlink_tree::Fences;
 use rightlink_wire::{CallerNumber, FailureKind, Via};
 
 use crate::tab::Bill;
+use crate::tables::KnownTables;
 
 /// The caller of one request. The request's operations hold this until they end.
 pub struct Visitor {
@@ -20,6 +22,8 @@ pub struct Visitor {
     /// Its party's.
     pub number: Option<CallerNumber>,
     pub readings: Readings,
+    /// Its connection's.
+    pub tables: Arc<KnownTables>,
 }
 
 impl Visitor {
@@ -46,8 +50,11 @@ impl Principal for Visitor {
         self.number
     }
 
-    fn depots(&self) -> Option<&rightlink_client::Depots> {
-        self.pass.as_ref()?.identity().role.depots()
+    fn narrow(&self, keys: Fences) -> Option<Fences> {
+        match &self.pass {
+            Some(pass) => pass.narrow(keys),
+            None => Some(keys),
+        }
     }
 
     fn via(&self) -> Via {

@@ -186,5 +186,15 @@ impl Load {
 fn request(id: u64, op: Op) -> Request {
     let (group, time_left, (seen, validity)) =
         (Some(FIRST_GROUP), Some(Duration::from_secs(5)), Default::default());
-    Request { id, group, any_replica: false, caller: None, time_left, seen, validity, op }
+    Request {
+        id,
+        group,
+        any_replica: false,
+        caller: None,
+        time_left,
+        seen,
+        validity,
+        scope: Default::default(),
+        op,
+    }
 }

@@ -41,6 +41,8 @@ pub enum Reason {
     SnapshotTooOld,
     /// The snapshot never had these keys, which were down when it was opened or lie outside its range.
     SnapshotGap,
+    /// No table has that name, or the one that had it has been dropped.
+    NoSuchTable,
 }
 
 impl Reason {

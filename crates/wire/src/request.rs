@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Op, Seen, Validity};
+use crate::{Caller, Op, Scope, Seen, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -27,14 +27,25 @@ pub struct Request {
     pub time_left: Option<Duration>,
     pub seen: Seen,
     pub validity: Validity,
+    pub scope: Scope,
     pub op: Op,
 }
 
 impl Request {
     /// Returns a request that names no group, has no deadline and presents no receipt.
     pub fn new(id: u64, op: Op) -> Request {
-        let (seen, validity) = Default::default();
-        Request { id, group: None, any_replica: false, caller: None, time_left: None, seen, validity, op }
+        let ((seen, validity), scope) = (Default::default(), Scope::implied_by(&op));
+        Request {
+            id,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            seen,
+            validity,
+            scope,
+            op,
+        }
     }
 }
 

@@ -88,6 +88,11 @@ fn request() -> impl Strategy<Value = Request> {
     ];
     (number(), option::of(number()), op).prop_map(|(id, group, op)| Request {
         any_replica: id % 2 == 1,
+        scope: match id % 3 {
+            0 => rightlink_wire::Scope::Default,
+            1 => rightlink_wire::Scope::Tree,
+            _ => rightlink_wire::Scope::Table(String::from("loads").into()),
+        },
         caller: CallerNumber::new(id as u16).map(|number| Caller {
             nonce: if matches!(op, Op::Write { id: Some(_), .. }) { id % 5 } else { 0 }.into(),
             is_first_attempt: id.is_multiple_of(3),
@@ -148,6 +153,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Reason::Shed,
         Reason::StaleCursor,
         Reason::Unchecked,
+        Reason::NoSuchTable,
         Reason::EntriesUnread,
         Reason::Overtaken,
     ]);

@@ -393,7 +393,7 @@ fn short_of_memory(census: &Census) -> impl Iterator<Item = String> {
 
 /// Clocks matter only to retention.
 fn wrong_clocks(census: &Census) -> Option<String> {
-    let median = census.roster.settings.retention.as_ref().and(census.time_of_day())?.0;
+    let median = census.roster.retentions().next().and(census.time_of_day())?.0;
     let wrong = census.up().filter(|status| status.time_of_day.0.abs_diff(median) > CLOCK_TOLERANCE);
     let wrong: Vec<_> = wrong.map(|status| status.machine).collect();
     (!wrong.is_empty()).then(|| {

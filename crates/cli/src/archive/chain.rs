@@ -22,6 +22,7 @@ use super::names::{self, LATEST, Name};
 use super::removals::{Causes, Exceptions, Reported, Watch};
 use super::revocations::Revocations;
 use super::store::Clash;
+use super::tables::Tables;
 use super::view::Instant;
 use super::{Archive, Listed, Manifest, Origin};
 use crate::crew::Crew;
@@ -63,11 +64,13 @@ pub struct Link {
     pub exceptions: Option<Exceptions>,
     #[serde(skip)]
     pub revocations: Revocations,
+    #[serde(skip)]
+    pub tables: Option<Tables>,
 }
 
 impl Link {
     /// Returns a finished full copy as link 0. One that cannot be continued has no cursor.
-    fn of(Manifest { origin, parts, start }: Manifest) -> Link {
+    fn of(Manifest { origin, parts, start, tables }: Manifest) -> Link {
         let exceptions = start.as_ref().and_then(|start| start.exceptions);
         let revocations = start.as_ref().map(|start| start.revocations.clone()).unwrap_or_default();
         let (cursor, ended, watch, reported) = start
@@ -86,6 +89,7 @@ impl Link {
             reported,
             exceptions,
             revocations,
+            tables,
         }
     }
 
@@ -106,6 +110,7 @@ impl Link {
                 &self.reported,
                 self.exceptions,
                 &self.revocations,
+                &self.tables,
             ),
             archive.cipher.as_ref(),
         )
@@ -221,7 +226,10 @@ impl Chain {
         'all: for numbers in Vec::from_iter(first..=self.last).chunks(LINKS_AT_ONCE) {
             let mut read = crew.work_offline(numbers, |&number| match self.try_read(Name::Link(number)) {
                 Err(flaw @ Flaw::Unreadable(_)) => Err(self.flawed(Name::Link(number), &flaw)),
-                link => Ok((number, link.map(|link| Link { cursor: Vec::new(), watch: None, ..link }))),
+                link => Ok((
+                    number,
+                    link.map(|link| Link { cursor: Vec::new(), watch: None, tables: None, ..link }),
+                )),
             })?;
             read.sort_by_key(|&(number, _)| number);
             for (number, link) in read {
@@ -297,12 +305,14 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, _, reported, exceptions, revocations)): (Link, (_, _, Unused, _, _, _)) =
-            file.decode_with_appendix(CHAIN)?;
+        let (link, (causes, watch, _, reported, exceptions, revocations, tables)): (
+            Link,
+            (_, _, Unused, _, _, _, _),
+        ) = file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
         is_ours
-            .then_some(Link { causes, watch, reported, exceptions, revocations, ..link })
+            .then_some(Link { causes, watch, reported, exceptions, revocations, tables, ..link })
             .ok_or(Flaw::Swapped)
     }
 

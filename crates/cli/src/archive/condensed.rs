@@ -86,6 +86,7 @@ mod tests {
             watch: None,
             exceptions: None,
             revocations: Default::default(),
+            tables: None,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

@@ -221,7 +221,9 @@ mod tests {
         let origin = Origin { cluster: ClusterId(1), began: time, retention: None };
         let (keys, mut all, mut links) = (Fences::new(&[20], Some(&[230])), BTreeMap::new(), Vec::new());
         let count = STACK_BYTES / LEAST_PART_BYTES + 20;
-        archive.write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None }).unwrap();
+        archive
+            .write_manifest(&Manifest { origin, parts: Some(Vec::new()), start: None, tables: None })
+            .unwrap();
         let chain = Chain::open(&archive).unwrap();
         for number in 1..=count {
             let low = rng.random_range(0..240u8);

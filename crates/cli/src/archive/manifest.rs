@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::removals::{Exceptions, Reported, Watch};
 use super::revocations::Revocations;
+use super::tables::Tables;
 use crate::output::count;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,6 +22,9 @@ pub struct Manifest {
     /// A backup of a cluster in format 7, or of the records that a merge has replaced, lacks this, and its manifest is of the first format.
     #[serde(skip)]
     pub start: Option<Start>,
+    /// Only a finished backup has these. They end the file's appendix.
+    #[serde(skip)]
+    pub tables: Option<Tables>,
 }
 
 /// What it takes to continue a backup.

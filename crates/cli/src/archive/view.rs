@@ -8,11 +8,13 @@ use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
 use rightlink_wire::Lineage;
+use rightlink_wire::split_timed;
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
 use super::removals::{Exceptions, Fate, Removals, range_set};
 use super::shares::Slot;
+use super::tables::Tables;
 use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
 use crate::crew::Crew;
 use crate::divide::divide;
@@ -146,6 +148,8 @@ pub struct Stack {
     claim: Claim,
     /// The last link's place in the change feed, unless the backup was made without that.
     cursor: Option<Cursor>,
+    /// The tables of its base and of its last link.
+    tables: Vec<Tables>,
     pub layers: Vec<Layer>,
     removals: Removals,
     deletes: Vec<(Fences, Revision)>,
@@ -166,6 +170,7 @@ impl Stack {
             keys,
             claim: Claim::of(last),
             cursor: Cursor::decode(&last.cursor).ok(),
+            tables: [&chain.base, last].into_iter().filter_map(|link| link.tables.clone()).collect(),
             layers,
             removals: Removals::new(&chain.base, links),
             deletes: chain.deletes.clone(),
@@ -272,7 +277,11 @@ pub struct View(Vec<Stack>);
 impl View {
     /// Reads and checks every file that is needed. Returns the ranges in which to read the records, in key order.
     pub fn verify(&self, crew: &Crew) -> Result<Vec<Entry>> {
-        let ranges = self.ranges();
+        self.verify_in(self.ranges(), crew)
+    }
+
+    /// Does the same in these ranges, which each lie in one of its own.
+    pub fn verify_in(&self, ranges: Vec<Fences>, crew: &Crew) -> Result<Vec<Entry>> {
         let progress = Progress::begin("Verifying the backup", ranges.len() as u64);
         let mut entries = crew.work_offline(&ranges, |range| {
             let entry = self.read(range)?.entry(0);
@@ -346,8 +355,10 @@ impl View {
 
     /// Whether a write of this key may have expired before the backup read it.
     pub fn may_lack(&self, key: &[u8]) -> bool {
-        TimeOfDay::of_key(key)
-            .is_some_and(|date| Some(date) < self.stack_at(key).claim.exceptions.dated_before)
+        let Stack { claim, tables, .. } = self.stack_at(key);
+        let of_table = tables.iter().filter_map(|tables| tables.horizon(key, claim.point.ended));
+        let date = split_timed(key).and_then(|(_, key)| TimeOfDay::of_key(key));
+        date.is_some_and(|date| Some(date) < of_table.max().max(claim.exceptions.dated_before))
     }
 
     fn stack_at(&self, key: &[u8]) -> &Stack {

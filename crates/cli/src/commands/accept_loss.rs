@@ -226,7 +226,7 @@ fn tell(progress: &Progress) -> Result {
 
 /// Returns the line that lists a key in doubt, with the value that each choice would leave it.
 pub fn describe_doubt(key: &[u8], choices: [(&str, Option<&[u8]>); 2]) -> String {
-    let show = |value| format!("\"{}\"", Notation { hex: false }.show_value(value));
+    let show = |value| format!("\"{}\"", Notation::default().show_value(value));
     let [one, other] =
         choices.map(|(choice, value)| format!("{choice}: {}", value.map_or("no record".into(), show)));
     format!("In doubt: {}  {one}  {other}", ScanKey::show_key(key))

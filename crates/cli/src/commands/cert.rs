@@ -24,6 +24,7 @@ Getting started:
   rightlink cert issue m1 --role machine --host 10.0.0.1     for `rightlink node --tls`
   rightlink cert issue ann --role admin
   rightlink cert issue gate-4 --role scanner:17,40-49
+  rightlink cert issue planner --role 'app:loads/17/*=write,default/17=read'
   rightlink status --cluster 10.0.0.1:7400 --tls rightlink-certs/ann";
 
 #[derive(clap::Args)]
@@ -49,7 +50,8 @@ enum Action {
         name: String,
         /// machine, admin, reader, backup, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key. A scanner
         /// or a proxy may delete ranges only if +erase is added, as in scanner:17+erase. With +add-only it may neither overwrite
-        /// nor delete a record
+        /// nor delete a record. app:RIGHTS lists TABLE=RIGHT, TABLE/DEPOTS=RIGHT or TABLE/PREFIX*=RIGHT, where RIGHT is read, add,
+        /// write or erase. reader:DEPOTS reads only those, and `where`, alone or among RIGHTS, looks parcels up
         #[arg(long)]
         role: Role,
         /// For a machine or a proxy: the host of its address, and any other by which it is called

@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use rightlink_client::{Bucket, Grouping};
 
 use crate::failure::{Failure, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::target::Target;
 use crate::{output, selection};
 
@@ -22,21 +22,27 @@ pub struct Args {
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     notation: Notation,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum By {
+    #[value(alias = "series")]
     Depot,
     Hour,
 }
 
-pub async fn run(target: &Target, Args { selection, by, json, csv, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { selection, by, json, csv, table, notation }: Args) -> Result {
+    let notation = table.enter(target, notation).await?;
+    by.map_or(Ok(()), |_| notation.require_times("--by"))?;
+    let [depot, _] = notation.form.field_names();
     let selection = selection.read(notation)?;
     let (grouping, names): (_, &[&str]) = match by {
         None => (Grouping::Total, &[]),
-        Some(By::Depot) => (Grouping::Depot, &["depot"]),
-        Some(By::Hour) => (Grouping::Hour, &["depot", "hour"]),
+        Some(By::Depot) => (Grouping::Depot, &[depot]),
+        Some(By::Hour) => (Grouping::Hour, &[depot, "hour"]),
     };
     let counts = target.client().await?.count_by(selection, grouping).await;
     let mut counts =

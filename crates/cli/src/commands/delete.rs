@@ -13,7 +13,7 @@ use crate::bulk::first_key;
 use crate::confirm::{self, Consent};
 use crate::erase::{self, erase};
 use crate::failure::{Exit, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, KeyForm, Notation};
 use crate::output::note;
 use crate::target::{self, Target};
 use crate::time_unit::TimeUnit;
@@ -35,7 +35,7 @@ pub struct Args {
     #[arg(long, value_name = "K")]
     to: Option<String>,
     /// Go ahead only if no replica can read the range, and keep the writes that are known to be the latest. Use it as `rightlink status` gives it
-    #[arg(long, conflicts_with = "key")]
+    #[arg(long, conflicts_with_all = ["key", "table"])]
     unreadable: bool,
     /// Go ahead although the disk of this machine is away and may hold a sound copy, or cannot read its older one
     #[arg(long, value_name = "ADDR", requires = "unreadable", value_parser = target::address)]
@@ -46,10 +46,12 @@ pub struct Args {
     doubtful: Option<Choice>,
     /// Give up only leaves that this group was handing to another when they became unreadable. Use it as `rightlink
     /// status` gives it
-    #[arg(long, value_name = "GROUP", conflicts_with = "key")]
+    #[arg(long, value_name = "GROUP", conflicts_with_all = ["key", "table"])]
     in_handoff: Option<u32>,
     #[command(flatten)]
     consent: Consent,
+    #[command(flatten)]
+    table: InTable,
     #[command(flatten)]
     notation: Notation,
     #[command(flatten)]
@@ -75,9 +77,11 @@ pub async fn run(target: &Target, args: Args) -> Result {
         doubtful,
         in_handoff,
         consent,
+        table,
         notation,
         unit,
     } = args;
+    let notation = table.enter(target, notation).await?;
     if let Some(key) = key {
         let key = notation.key(&key)?;
         let client = target.client().await?;
@@ -87,9 +91,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
             Some(condition) => Err(super::put::unmet(condition, &notation.show_key(&key))),
         };
     }
-    let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
     let typed_to = to.clone().unwrap_or_default();
-    let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
+    let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
     let range = Fences::new(&from, to.as_deref());
     if range.is_empty() {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was removed."));
@@ -100,8 +103,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } else {
         erase::require_right(target, &range)?;
         let client = target.client().await?;
-        refuse_word_above_scans(&client, &range, &typed_to).await?;
-        note(format!("Every record in {shown} is to be deleted."));
+        if notation.form != KeyForm::Bytes {
+            refuse_word_above_scans(&client, &range, &typed_to).await?;
+        }
+        let owner =
+            target.table().map(|table| format!(" of the table `{}`", table.name())).unwrap_or_default();
+        note(format!("Every record in {shown}{owner} is to be deleted."));
         confirm::show(&client, &range).await;
     }
     let doubtful = doubtful.map(|choice| match choice {

@@ -3,7 +3,7 @@
 use std::io::{IsTerminal, stdout};
 
 use crate::failure::{Exit, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::output;
 use crate::record;
 use crate::target::Target;
@@ -16,17 +16,20 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, json, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { key, json, table, notation }: Args) -> Result {
+    let notation = table.enter(target, notation).await?;
     let key = notation.key(&key)?;
     let client = target.client().await?;
     let not_found = || Exit::Negative.because(format!("not found: {}", notation.show_key(&key)));
     if json {
         let entry = client.lookup(key.clone()).await?.ok_or_else(not_found)?;
         let mut line = String::new();
-        record::write_json(&mut line, &key, &entry.value, Some(entry.revision), notation.hex);
+        record::write_json(&mut line, &key, &entry.value, Some(entry.revision), notation);
         return output::write(line.as_bytes()).map(drop);
     }
     let value = client.get(key.clone()).await?.ok_or_else(not_found)?;

@@ -5,7 +5,7 @@ use rightlink_client::Location;
 use rightlink_tree::Fact;
 
 use crate::failure::Result;
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::output::{self, list};
 use crate::target::Target;
 
@@ -17,13 +17,16 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     notation: Notation,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let key = args.notation.bound(&args.key)?;
+    let notation = args.table.enter(target, args.notation).await?;
+    let key = notation.bound(&args.key)?;
     let location = target.client().await?.locate(key).await?;
-    if args.json { output::line(to_json(&location)) } else { output::line(to_text(&location, args.notation)) }
+    if args.json { output::line(to_json(&location)) } else { output::line(to_text(&location, notation)) }
 }
 
 fn to_text(Location { path, route }: &Location, notation: Notation) -> String {

@@ -30,6 +30,7 @@ mod restore;
 mod scan;
 mod set;
 mod status;
+mod table;
 mod upgrade;
 mod vouch;
 mod where_is;
@@ -65,6 +66,9 @@ pub enum Command {
     /// Make an authority, issue certificates, and revoke them
     #[command(after_help = cert::EXAMPLE)]
     Cert(cert::Args),
+    /// Make, list, change and drop tables, which have their own keys, retention and rights
+    #[command(after_help = table::EXAMPLE)]
+    Table(table::Args),
     /// Store a record. Returns once it is on two disks
     Put(put::Args),
     /// Print a record's value. Exits with 1 if there is none
@@ -199,6 +203,7 @@ impl Command {
             Command::Proxy(args) => proxy::run(target, args),
             Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),
+            Command::Table(args) => block_on(table::run(target, args)),
             Command::Put(args) => block_on(put::run(target, args)),
             Command::Get(args) => block_on(get::run(target, args)),
             Command::Delete(args) => block_on(delete::run(target, args)),

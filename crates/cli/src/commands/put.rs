@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use rightlink_client::{Condition, Revision};
 
 use crate::failure::{Exit, Failure, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::output;
 use crate::target::Target;
 
@@ -26,13 +26,16 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     notation: Notation,
 }
 
 pub async fn run(
     target: &Target,
-    Args { key, value, if_absent, if_revision, json, notation }: Args,
+    Args { key, value, if_absent, if_revision, json, table, notation }: Args,
 ) -> Result {
+    let notation = table.enter(target, notation).await?;
     let (key, value) = (notation.key(&key)?, notation.value(value)?);
     let client = target.client().await?;
     let revision = match if_revision.map(Condition::Revision).or(if_absent.then_some(Condition::Absent)) {

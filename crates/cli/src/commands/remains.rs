@@ -18,6 +18,7 @@ use rightlink_wire::{Address, Lineage};
 
 use super::vouch::{ask_status, identify, with_further_shards};
 use crate::archive::layers::part_of;
+use crate::archive::tables::Tables;
 use crate::archive::{Archive, Entry, Listed, Manifest, Origin, PART_BYTES, Part, Start};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
@@ -78,7 +79,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             let mut replica = Replica { connection, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
             // Whatever is wrong with one replica, the others may be sound.
-            let failure = match replica.save(&dir, origin).await {
+            let failure = match replica.save(&dir, origin, Tables::of(&census.roster)).await {
                 Ok((records, unreadable)) if unreadable.is_empty() => {
                     is_empty = records == 0;
                     None
@@ -160,7 +161,12 @@ struct Copied {
 impl Replica<'_> {
     /// Succeeds only if every sound page is in a finished backup in `dir`, which has been read back. Returns how many records
     /// it has, and the leaves that have damaged pages.
-    async fn save(&mut self, dir: &Path, origin: Origin) -> Result<(u64, Vec<Fences>)> {
+    async fn save(
+        &mut self,
+        dir: &Path,
+        origin: Origin,
+        tables: Option<Tables>,
+    ) -> Result<(u64, Vec<Fences>)> {
         let archive = Archive::open(dir)?;
         archive.claim()?;
         if let Some(name) = archive.occupant()? {
@@ -173,7 +179,7 @@ impl Replica<'_> {
         places.iter().for_each(|(keys, complete_to)| cursor.skip_to(keys, complete_to.next()));
         cursor.set_lineage(&Fences::all(), lineage);
         let start = Start { deletes, ..Start::new(Fences::all(), cursor.encode(), SystemTime::now(), None) };
-        archive.write_manifest(&Manifest { origin, parts: Some(parts), start: Some(start) })?;
+        archive.write_manifest(&Manifest { origin, parts: Some(parts), start: Some(start), tables })?;
         let parts = archive.finished()?.parts.unwrap_or_default();
         parts
             .iter()

@@ -3,7 +3,7 @@
 use rightlink_client::{Rows, ScanError, ScanRange};
 
 use crate::failure::{Failure, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::output::{self, Reader};
 use crate::target::Target;
 use crate::{record, selection};
@@ -18,6 +18,8 @@ pub struct Args {
     /// Print the same range, greatest key first
     #[arg(long, conflicts_with_all = ["depots", "since", "until"])]
     reverse: bool,
+    #[command(flatten)]
+    table: InTable,
     #[command(flatten)]
     layout: Layout,
 }
@@ -34,7 +36,8 @@ pub struct Layout {
     pub notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { selection, limit, reverse, layout }: Args) -> Result {
+pub async fn run(target: &Target, Args { selection, limit, reverse, table, mut layout }: Args) -> Result {
+    layout.notation = table.enter(target, layout.notation).await?;
     let selection = selection.read(layout.notation)?;
     let client = target.client().await?;
     let is_one_range = selection.depots.is_none() && selection.since.is_none() && selection.until.is_none();
@@ -74,16 +77,16 @@ async fn print(
 
 impl Layout {
     pub fn header(self) -> String {
-        if self.csv { format!("{}\n", record::CSV_HEADER) } else { String::new() }
+        if self.csv { format!("{}\n", record::csv_header(self.notation.form)) } else { String::new() }
     }
 
     /// Appends a line that has nothing which a terminal would obey.
     pub fn write(self, out: &mut String, key: &[u8], value: &[u8]) {
         let Layout { json, csv, notation } = self;
         if json {
-            record::write_json(out, key, value, None, notation.hex);
+            record::write_json(out, key, value, None, notation);
         } else if csv {
-            record::write_csv(out, key, value, notation.hex);
+            record::write_csv(out, key, value, notation);
         } else {
             out.extend([&notation.show_key(key), "\t", &notation.show_value(value), "\n"]);
         }

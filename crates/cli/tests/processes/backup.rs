@@ -79,7 +79,7 @@ pub fn scans(count: u32) -> Records {
 
 /// The ends of the key space, neighbours that differ in a zero byte, and the largest sizes.
 fn odd_records() -> Records {
-    let keys: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"a", b"a\0", b"\n\xff/", &[0xff; 1023], &[0xff; 1024]];
+    let keys: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"a", b"a\0", b"\n\xff/", &[0xfe; 1023], &[0xfe; 1024]];
     let values: [&[u8]; 3] = [b"", &[0; 65_536], b"\xff\xfe\n"];
     let pair = |(key, value): (&&[u8], &&[u8])| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
     keys.iter().zip(values.iter().cycle()).map(pair).collect()

@@ -131,8 +131,8 @@ fn a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next() {
 }
 
 #[test]
-fn the_range_of_the_index_is_emptied_once_for_each_time_that_the_index_is_turned_on() {
-    let cluster = Cluster::up(1, "");
+fn the_range_of_the_index_is_emptied_once_for_each_time_that_the_index_is_turned_on_in_format_9() {
+    let cluster = Cluster::of_release(release::FORMAT_9);
     let changes =
         || cluster.run(&format!("changes --cursor {}", cluster.dir().join("cursor").display())).succeeds();
     let turn_on = || {

@@ -21,8 +21,7 @@ async fn every_key_that_a_scan_prints_can_be_typed_back() {
     cluster.run("put --hex 00000011 00ff").succeeds();
     assert_eq!(cluster.run("scan --from 17 --to 18").succeeds(), "\\x00\\x00\\x00\\x11\t\\x00\\xff\n");
 
-    let odd: [&[u8]; 7] =
-        [b"", b"-x", b"a/b", b"it's\n\\x41", &[0; 12], &[0xff; 16], b"a key of some length"];
+    let odd: [&[u8]; 7] = [b"", b"-x", b"a/b", b"it's\n\\x41", &[0; 12], &[0xff; 7], b"a key of some length"];
     put_all(
         &cluster.client().await,
         &odd.map(|key| (Bytes::from(key), Bytes::from(hex::encode(key)))).into(),

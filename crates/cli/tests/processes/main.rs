@@ -59,6 +59,7 @@ mod stale_seeds;
 mod support;
 mod surprises;
 mod system_calls;
+mod tables;
 mod twins;
 mod upgrade;
 mod users_text;

@@ -9,13 +9,10 @@ use crate::support::*;
 const RESERVED: &str = "ffffffffffffffff00";
 
 #[test]
-fn the_index_finds_old_and_new_scans_shows_nowhere_and_gives_its_range_back() {
+fn the_index_finds_old_and_new_scans_and_shows_nowhere() {
     let cluster = Cluster::up(1, "--leaf-records 8");
     cluster.run("put 9/2027-01-02T08:00:00Z/1Z9 first").succeeds();
     cluster.run("where 1Z9").fails(2, "set parcel-index on");
-    cluster.run(&format!("put --hex {RESERVED} 00")).succeeds();
-    cluster.run("set parcel-index on").fails(2, "there are records among them");
-    cluster.run(&format!("delete --hex {RESERVED}")).succeeds();
     cluster.run("set parcel-index on").succeeds();
     cluster.run(&format!("put --hex {RESERVED} 00")).fails(2, "reserved");
 
@@ -52,10 +49,7 @@ fn the_index_finds_old_and_new_scans_shows_nowhere_and_gives_its_range_back() {
 
     cluster.run("set parcel-index off").succeeds();
     assert_eq!(cluster.run("count").succeeds(), "3\n");
-    cluster.run(&format!("put --hex {RESERVED} 00")).succeeds();
-    assert!(
-        cluster.run(&format!("changes --hex --cursor {}", cursor.display())).succeeds().contains(RESERVED)
-    );
+    cluster.run(&format!("put --hex {RESERVED} 00")).fails(2, "reserved");
     cluster.run("check").succeeds();
 }
 

@@ -161,6 +161,8 @@ pub enum AdminRequest {
     RevokedAtFounding,
     /// The operator's word that a removed machine is gone for good. It stands in for that machine's farewell.
     Forget(MachineId),
+    /// The table of this name or else all tables, by this machine's copy of the roster. Any machine will do.
+    Tables(Option<String>),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -263,6 +265,7 @@ pub enum AdminReply {
     Audit(AuditPage),
     Revisions(RevisionCounter),
     RevokedAtFounding(BTreeSet<String>),
+    Tables(Vec<crate::roster::Table>),
 }
 
 /// Where a group's revisions stand.
@@ -286,6 +289,7 @@ impl AdminRequest {
             AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
                 | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
+                | AdminRequest::Tables(_)
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
 use crate::admin::{AdminRequest, Chore, Setting, UpgradeRequest};
 use crate::roster::Roster;
+use crate::roster::TableChange;
 use crate::{ClusterId, Format, MachineId, TimeOfDay};
 
 /// What somebody has asked for.
@@ -103,6 +104,7 @@ impl Act {
             | Audit { .. }
             | AwaitQuorum(_)
             | RevokedAtFounding
+            | Tables(_)
             | Found(_)
             | Draft(_)
             | Drafts
@@ -156,6 +158,9 @@ impl Act {
             Act::Set(Setting::Revoke(_)) => "cert-revoke",
             Act::Set(Setting::Reinstate(_)) => "cert-reinstate",
             Act::Set(Setting::Release(_)) => "release",
+            Act::Set(Setting::Table(_, TableChange::Create { .. })) => "table-create",
+            Act::Set(Setting::Table(_, TableChange::Drop(_))) => "table-drop",
+            Act::Set(Setting::Table(..)) => "table-set",
             Act::Set(_) => "set",
             Act::Drain(_) => "drain",
             Act::CancelDrain(_) => "drain-cancel",

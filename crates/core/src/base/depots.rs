@@ -55,6 +55,10 @@ pub fn bound_as_key(from: &[u8]) -> Cow<'_, [u8]> {
 pub struct Depots(Vec<RangeInclusive<u32>>);
 
 impl Depots {
+    pub fn all() -> Depots {
+        Depots(vec![0..=u32::MAX])
+    }
+
     /// The run of depots that holds this key, if any does.
     pub fn run_around(&self, key: &[u8]) -> Option<&RangeInclusive<u32>> {
         let depot = depot_of(key)?;
@@ -70,6 +74,11 @@ impl Depots {
     /// The first of these depots that is not below `depot`.
     pub fn first_from(&self, depot: u32) -> Option<u32> {
         self.0.iter().find(|run| depot <= *run.end()).map(|run| depot.max(*run.start()))
+    }
+
+    /// Whether all of the other's are among these.
+    pub fn include(&self, other: &Depots) -> bool {
+        other.iter().all(|run| self.iter().any(|own| own.contains(run.start()) && own.contains(run.end())))
     }
 
     /// The runs, in ascending order.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::change::Setting;
 use super::{Applicant, Change, Roster, holds};
-use crate::Retention;
+use crate::{Depots, Retention};
 
 /// A hundred years, which can be added to any clock.
 pub const MAX_SPAN: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
@@ -20,6 +20,12 @@ impl Change {
         match self {
             Change::Join(applicant) => applicant.validate(),
             Change::Set(Setting::RepairAfter(span)) => check_span("repair-after", *span),
+            Change::Set(Setting::Retention(Some(retention))) if retention.ext.table.is_some() => {
+                Err("that retention is another table's. Nothing was changed.".into())
+            }
+            Change::Set(Setting::Table(name, change)) => {
+                change.validate(name).and_then(|()| change.retention().map_or(Ok(()), check_table_retention))
+            }
             Change::Set(Setting::Retention(retention)) => retention.iter().try_for_each(check_retention),
             Change::Set(Setting::MaxHold(Duration::ZERO)) => Ok(()),
             Change::Set(Setting::MaxHold(span)) => check_span("max-hold", *span),
@@ -94,6 +100,13 @@ fn check_retention(retention: &Retention) -> Result<(), String> {
         return Err("the text of a retention's span is too long. Nothing was changed.".into());
     }
     check_span("a retention", retention.span)
+}
+
+fn check_table_retention(retention: &Retention) -> Result<(), String> {
+    if retention.depots != Depots::all() {
+        return Err("a table's retention is for all its series. Nothing was changed.".into());
+    }
+    check_retention(retention)
 }
 
 fn check_span(what: &str, span: Duration) -> Result<(), String> {

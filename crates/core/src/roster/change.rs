@@ -169,6 +169,7 @@ impl Roster {
             Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,
             Change::Set(Setting::MaxHold(span)) => self.set_max_hold(span)?,
             Change::Set(Setting::Release(name)) => self.release(&name),
+            Change::Set(Setting::Table(name, change)) => self.change_table(name, change)?,
             Change::Hold(name, hold) => self.place_hold(name, hold)?,
             Change::Drain(machine) => drain::begin(self, machine)?,
             Change::DrainOnto { machine, staying } => {
@@ -368,4 +369,6 @@ pub enum Setting {
     MaxHold(Duration),
     /// Ends the hold of this name.
     Release(String),
+    /// Changes the table of this name. Needs format 10.
+    Table(String, super::TableChange),
 }

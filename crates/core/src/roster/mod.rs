@@ -13,6 +13,7 @@
 //! | `repair` | when a missing machine is given up on |
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
+//! | `tables` | which tables there are |
 //! | `holds` | for which readers expiry waits |
 //! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
@@ -41,6 +42,7 @@ mod repair;
 pub(crate) mod retention;
 pub mod revision_base;
 mod shards;
+mod tables;
 #[cfg(test)]
 mod tests;
 
@@ -75,6 +77,7 @@ pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use self::revision_base::RevisionBase;
 pub use self::shards::MAX_SHARDS;
+pub use self::tables::{Catalogue, Table, TableChange, check_table_name, no_such_table};
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::identity::receipt::CommitReceipt;
@@ -133,6 +136,7 @@ extension! {
         90 => receipt_key: ReceiptKeyEntry,
         63 => holds: Holds,
         64 => max_hold: Option<Duration>,
+        80 => tables: Catalogue,
     }
 }
 

@@ -12,7 +12,9 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{Stamp, depot_and_time, depot_from, time_bound};
+use rightlink_wire::{
+    Stamp, TableId, depot_and_time, depot_from, series_from, split_table, split_timed, time_bound,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::base::extension::extension;
@@ -39,6 +41,8 @@ extension! {
     pub struct RetentionExt for Retention {
         /// The span as the operator typed it. Needs format 10.
         1 => pub typed: Option<String>,
+        /// The table whose series its depots are, unless that is the default one. Needs format 10.
+        2 => pub table: Option<TableId>,
     }
 }
 
@@ -100,50 +104,59 @@ impl Retention {
 
     /// Whether the record under this key has expired.
     pub fn has_expired(&self, key: &[u8], horizon: TimeOfDay) -> bool {
-        Retention::is_dated_before(key, horizon) && self.depots.run_around(key).is_some()
+        let (table, own) = split_table(key);
+        table == self.ext.table
+            && Retention::is_dated_before(key, horizon)
+            && self.depots.run_around(own).is_some()
     }
 
     /// Whether this key has a date, which is earlier than `horizon`.
     pub fn is_dated_before(key: &[u8], horizon: TimeOfDay) -> bool {
-        TimeOfDay::of_key(key).is_some_and(|time| (EARLIEST_DATE..horizon).contains(&time))
+        let time = split_timed(key).and_then(|(_, key)| TimeOfDay::of_key(key));
+        time.is_some_and(|time| (EARLIEST_DATE..horizon).contains(&time))
     }
 
     /// Returns a time that is later than the date of any key in the range.
     pub fn date_above(range: &Fences) -> TimeOfDay {
-        let last = range.high.key().map(|high| depot_and_time(high));
-        let in_same_depot = last.filter(|&(depot, _)| depot == depot_from(&range.low));
-        TimeOfDay(in_same_depot.map_or(u64::MAX, |(_, micros)| micros.saturating_add(1)))
+        let last = range.high.key().filter(|high| series_from(high) == series_from(&range.low));
+        TimeOfDay(last.map_or(u64::MAX, |high| depot_and_time(split_table(high).1).1.saturating_add(1)))
     }
 
-    /// Returns a key below all that can expire in the depot of `key`, and above those that are dated too early for that.
-    fn first_to_expire(key: &[u8]) -> Key {
-        time_bound(depot_from(key), EARLIEST_DATE.0)[..].into()
+    /// Returns the keys that have expired by `horizon` in the depot or the series where `bound` lies, if a retention names it.
+    fn dated_before(bound: &[u8], horizon: TimeOfDay) -> Option<Fences> {
+        let (prefix, bound) = split_timed(bound)?;
+        Some(Retention::dated_in(prefix, depot_from(bound), horizon))
     }
 
-    /// Returns the keys of this depot that have expired by `horizon`, if a retention names it.
-    fn dated_before(depot: u32, horizon: TimeOfDay) -> Fences {
-        Fences::new(&time_bound(depot, EARLIEST_DATE.0), Some(&time_bound(depot, horizon.0)))
+    fn dated_in(prefix: &[u8], depot: u32, horizon: TimeOfDay) -> Fences {
+        let [low, high] = [EARLIEST_DATE, horizon].map(|time| [prefix, &time_bound(depot, time.0)].concat());
+        Fences::new(&low, Some(&high))
     }
 
     /// Whether some retention could remove a record among these keys, in this century.
     pub fn may_ever_expire(keys: &Fences) -> bool {
-        let depot = depot_from(&keys.low);
-        keys.high.key().is_none_or(|high| depot_from(high) != depot)
-            || keys.overlaps(&Retention::dated_before(depot, LATEST_DATE))
+        let is_in_bytes =
+            TableId::of(&keys.low).is_some_and(|id| !id.kind().is_timed && id.keys().encloses(keys));
+        !is_in_bytes
+            && (keys.high.key().is_none_or(|high| series_from(high) != series_from(&keys.low))
+                || Retention::dated_before(&keys.low, LATEST_DATE).is_some_and(|dated| keys.overlaps(&dated)))
     }
 
     /// Returns these keys, with all the older ones of the first's depot.
     pub fn with_older(keys: &Fences) -> Fences {
-        Fences { low: Retention::first_to_expire(&keys.low).min(keys.low.clone()), high: keys.high.clone() }
+        let oldest = Retention::dated_before(&keys.low, LATEST_DATE).map(|dated| dated.low);
+        Fences { low: oldest.into_iter().fold(keys.low.clone(), Key::min), high: keys.high.clone() }
     }
 
     /// Returns the first range that ends after `key` and in which every dated key has expired. Each depot has one.
     pub fn expired_range_from(&self, key: &[u8], horizon: TimeOfDay) -> Option<Fences> {
+        let prefix = self.ext.table.map(TableId::prefix);
+        let prefix = prefix.as_ref().map_or(&[][..], |prefix| prefix);
         let range_from = |depot: u32| {
-            Some(Retention::dated_before(self.depots.first_from(depot)?, horizon))
+            Some(Retention::dated_in(prefix, self.depots.first_from(depot)?, horizon))
                 .filter(|range| !range.is_empty())
         };
-        let depot = depot_from(key);
+        let depot = key.strip_prefix(prefix).map(depot_from).or((key < prefix).then_some(0))?;
         range_from(depot)
             .filter(|range| range.high.is_above(key))
             .or_else(|| range_from(depot.checked_add(1)?))
@@ -205,7 +218,7 @@ mod tests {
     #[test]
     fn a_span_is_shown_as_it_was_typed_unless_that_text_says_something_else() {
         let shown = |seconds, typed: Option<&str>| {
-            let ext = RetentionExt { typed: typed.map(String::from) };
+            let ext = RetentionExt { typed: typed.map(String::from), table: None };
             Retention { span: Duration::from_secs(seconds), ext, ..retention() }.span_text()
         };
         assert_eq!([shown(172_800, Some("48h")), shown(129_600, Some("1d 12h"))], ["48h", "1d12h"]);

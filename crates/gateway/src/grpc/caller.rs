@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
-use rightlink_access::{Identity, UNINFORMED};
+use rightlink_access::{Addressing, Identity, UNINFORMED};
 use rightlink_client::{Client, Error, FailureKind};
-use rightlink_wire::{Nonce, Op, Reading, Run, Stamp, Write};
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_wire::{DEFAULT_TABLE, Nonce, Op, Reading, Run, Stamp, Write};
 use tonic::Request;
 
 use super::operation::Asked;
@@ -17,6 +18,9 @@ use crate::visitor::Visitor;
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The metadata that names the table of all of a call's keys.
+const TABLE: &str = "rightlink-table";
+
 pub struct Caller {
     identity: Arc<Identity>,
     visitor: Arc<Visitor>,
@@ -26,7 +30,7 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn of<T>(request: Request<T>) -> (Caller, T) {
+    pub async fn of<T>(request: Request<T>) -> Result<(Caller, T), Failure> {
         let (metadata, mut extensions, message) = request.into_parts();
         let identity = extensions.remove().expect("every connection names its caller");
         let visitor: Arc<Visitor> = extensions.remove().expect("every connection has its visitor");
@@ -39,12 +43,25 @@ impl Caller {
             Some(timeout) => visitor.client().with_timeout(timeout.min(MAX_TIMEOUT)),
             None => visitor.client(),
         };
-        (Caller { identity, visitor, client, wants_opening: page_timeout.is_some() }, message)
+        let mut caller = Caller { identity, visitor, client, wants_opening: page_timeout.is_some() };
+        let mut names = metadata.get_all(TABLE).iter().map(|name| name.to_str().ok());
+        match (names.next(), names.next()) {
+            (None | Some(Some(DEFAULT_TABLE)), None) => {}
+            (Some(Some(name)), None) => {
+                let client = caller.admit(&mut Op::from(&AdminRequest::Tables(Some(name.into()))))?;
+                caller.client = caller.visitor.tables.open(name, client).await?;
+            }
+            _ => return Err(Failure::invalid(format!("`{TABLE}` must be given once, as a table's name"))),
+        }
+        Ok((caller, message))
     }
 
     /// The client with which to do `op`, if the caller's role allows it.
     pub fn admit(&self, op: &mut Op) -> Result<&Client, Failure> {
-        self.visitor.record(self.identity.admit(op))?;
+        let table = self.client.current_table();
+        let addressing =
+            table.map_or(Addressing::DEFAULT, |table| Addressing::Within(table.name(), table.id()));
+        self.visitor.record(self.identity.admit_at(op, addressing))?;
         if let Some(pass) = &self.visitor.pass {
             if pass.is_provisional() {
                 return Err(

@@ -188,6 +188,11 @@ impl Machine {
                 roster.require(Format::V10, "a hold").map_err(invalid)?;
                 change(Change::Set(setting))
             }
+            AdminRequest::Set(setting @ Setting::Table(..)) => {
+                roster.require(Format::V10, "a table").map_err(invalid)?;
+                change(Change::Set(setting))
+            }
+            AdminRequest::Tables(name) => self.tables(name)?,
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::PlaceHold { name, place } => {
                 roster.require(Format::V10, "a hold").map_err(invalid)?;
@@ -269,6 +274,23 @@ impl Machine {
             AdminRequest::Recover(request) => self.recover(request)?,
             AdminRequest::Revocations { known } => self.revocations(known),
         })
+    }
+
+    /// A machine that is cut off may have missed a new table, so it does not say that there is none.
+    fn tables(&self, name: Option<String>) -> Result<Sequel, Outcome> {
+        let all = self.env.roster.tables().iter();
+        let tables =
+            Vec::from_iter(all.filter(|it| name.as_ref().is_none_or(|name| it.name == *name)).cloned());
+        match name {
+            Some(_) if !tables.is_empty() => Ok(Sequel::Reply(AdminReply::Tables(tables))),
+            _ if self.replicas.has_no_majority(&self.env) => {
+                let failure =
+                    Failure::new(FailureKind::Unavailable, "this machine is cut off from its groups");
+                Err(Outcome::Failed(Failure { may_be_cut_off: true, ..failure }))
+            }
+            Some(name) => Err(invalid(crate::roster::no_such_table(&name))),
+            None => Ok(Sequel::Reply(AdminReply::Tables(tables))),
+        }
     }
 
     /// Answers a proxy's poll, and names the machines to ask next: those that hold the roster.

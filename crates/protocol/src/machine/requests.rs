@@ -12,6 +12,7 @@ use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
+use crate::ops::tables::scope::confine;
 use crate::routing::{Finished, Owner};
 use crate::{ClientId, Format, MachineId, Time};
 
@@ -41,7 +42,8 @@ impl Machine {
     #[inline]
     pub(super) fn serve(&mut self, client: ClientId, request: Request) {
         let now = self.env.now;
-        let Request { id, group, any_replica, caller, time_left, validity, mut seen, mut op } = request;
+        let Request { id, group, any_replica, caller, time_left, validity, mut seen, scope, mut op } =
+            request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -64,7 +66,7 @@ impl Machine {
         if op.declaration().format > self.env.format().number() {
             return self.refuse_before_format(client, id, &op);
         }
-        if let Some(outcome) = op.outcome_if_empty() {
+        if let Some(outcome) = op.outcome_if_empty().or_else(|| confine(&mut op, &scope, &self.env.roster)) {
             return self.env.reply(client, id, outcome);
         }
         let deadline = match self.intake.admit(now, time_left) {

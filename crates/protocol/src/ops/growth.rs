@@ -47,6 +47,7 @@ impl Command<'_> {
             | Command::Clear { .. }
             | Command::ClearInPlace(..)
             | Command::Expire(_)
+            | Command::Purge(_)
             | Command::Forget(..)
             | Command::Pin(_)
             | Command::EmptyLeaving(_)

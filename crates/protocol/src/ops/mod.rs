@@ -13,6 +13,7 @@ pub(crate) mod index;
 mod proposals;
 pub(crate) mod records;
 pub(crate) mod rules;
+pub(crate) mod tables;
 pub(crate) mod travel;
 pub(crate) mod tree;
 
@@ -123,6 +124,8 @@ pub enum Command<'a> {
     /// Needs format 10.
     NoteMembers(Box<crate::state::Members>),
     Pin(records::pins::PinCommand),
+    /// Empties keys of tables that have been dropped. Needs format 10.
+    Purge(Fences),
 }
 
 #[cfg(test)]
@@ -200,6 +203,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             state.ledger.ext.removals.note(Cause::Forgotten, &keys, newest);
             Applied::Nothing
         }
+        Command::Purge(keys) => tables::purge::apply(&keys, at, state),
         Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),

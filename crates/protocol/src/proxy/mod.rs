@@ -29,7 +29,7 @@ use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{
     Address, Attribution, Caller, Explanation, Failure, FailureKind, Op, Outcome, Reading, Request, Response,
-    Run, Seen,
+    Run, Scope, Seen,
 };
 use rustc_hash::FxBuildHasher;
 
@@ -93,6 +93,7 @@ enum Origin {
         bytes: usize,
         came: Time,
         seen: Seen,
+        scope: Scope,
         has_left: Arc<AtomicBool>,
     },
     /// The proxy's own request for the revoked names, and when it was begun.
@@ -147,6 +148,11 @@ impl Proxy {
                 .in_lanes(lane_of)
                 .naming_callers(caller_of)
                 .naming_authors(attribution_of)
+                .scoping(
+                    |origin| {
+                        if let Origin::Client { scope, .. } = origin { Some(scope.clone()) } else { None }
+                    },
+                )
                 .relaying_deadlines(not_after_of)
                 .presenting(
                     |origin| if let Origin::Client { seen, .. } = origin { Some(seen) } else { None },
@@ -178,7 +184,7 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        let Request { id, op, caller, time_left, validity, seen, .. } = request;
+        let Request { id, op, caller, time_left, validity, seen, scope, .. } = request;
         // The proxy's own gateway has named its caller already, by the number that the same door gave it.
         // A range delete names none, which tells the machine that its caller's right to erase was checked.
         let caller = caller.unwrap_or_default();
@@ -225,6 +231,7 @@ impl Proxy {
                 bytes,
                 came: now,
                 seen,
+                scope,
                 has_left,
             },
         );
@@ -399,6 +406,7 @@ fn suits_any_machine(request: &[u8]) -> bool {
         codec::decode(request),
         Ok(Roster
             | Revocations { .. }
+            | AdminRequest::Tables(_)
             | Scatter(_)
             | Announce { .. }
             | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }

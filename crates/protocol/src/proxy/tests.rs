@@ -246,7 +246,17 @@ fn puts_for_a_range_that_is_down_leave_room_for_others() {
 
 fn request(op: Op) -> Request {
     let (seen, validity) = Default::default();
-    Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, seen, validity, op }
+    Request {
+        id: 1,
+        group: None,
+        any_replica: false,
+        caller: None,
+        time_left: None,
+        seen,
+        validity,
+        scope: Default::default(),
+        op,
+    }
 }
 
 fn large_put() -> Op {

@@ -427,7 +427,7 @@ impl View {
             refounds_roster: lost.contains(&roster.home())
                 || roster.is_claim()
                 || !self.stale_claims.is_empty(),
-            stops_expiry: roster.settings.retention.is_some(),
+            stops_expiry: roster.has_retention(),
             lost: lost.into_iter().map(|group| self.describe(group)).collect(),
             stopped: self.absent_members(named),
             present: self.names(self.answering.keys().copied()),

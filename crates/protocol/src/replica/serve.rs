@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
-use rightlink_wire::{Changes, Op, Outcome, Receipt};
+use rightlink_wire::{Changes, Keys, Op, Outcome, Receipt};
 
 use super::Core;
 use crate::admin::Chore;
@@ -52,11 +52,10 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         None => read_op(op, patient, state, env),
         Some(read) => at_snapshot::read(read, op, patient, state, env),
     };
-    let Some(hidden) = state.ledger.ext.indexed.build.is_on().then(|| hide::read(op)).flatten() else {
+    let extent = hide::extent_for(op.declaration().keys, state)?;
+    let Some((hidden, extent)) = extent.and_then(|extent| Some((hide::read(op)?, extent))) else {
         return read_op(op, patient, state, env);
     };
-    let extent =
-        op.point().and_then(|point| state.nodes.extent(Level::LEAF, point)).ok_or(Miss::Elsewhere)?;
     let outcome = match hidden {
         Hidden::Narrowed(op) => read_op(&op, patient, state, env)?,
         Hidden::Answered(outcome) => outcome,
@@ -97,11 +96,8 @@ pub fn changes(
     env: &mut Env,
 ) -> Result<Outcome, Miss> {
     let source = changes::Source::of(state, &env.roster);
-    let mut hidden = None;
-    if state.ledger.ext.indexed.build.is_on() {
-        let extent = state.nodes.extent(Level::LEAF, Point::At(&request.scan.from)).ok_or(Miss::Elsewhere)?;
-        hidden = hide::changes(request, source, &extent);
-    }
+    let keys = Keys::Range { from: &request.scan.from, to: request.scan.to.as_ref(), reverse: false };
+    let hidden = hide::extent_for(keys, state)?.and_then(|extent| hide::changes(request, source, &extent));
     let (request, end) = match &hidden {
         Some(Hidden::Answered(Outcome::Changes(page))) => {
             let mut page = page.clone();

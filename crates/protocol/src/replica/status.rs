@@ -89,7 +89,7 @@ impl Replica {
     /// Whether this replica leads a group that holds part of the tree, and may expire nothing, because its clocks disagree
     /// or the retention is not being confirmed.
     pub fn is_expiry_stopped(&self, env: &Env) -> bool {
-        env.roster.settings.retention.as_ref().is_some_and(|retention| {
+        env.roster.retentions().any(|retention| {
             self.core.state.nodes.iter().next().is_some()
                 && self.outlook(env) == LeaderStatus::Leading
                 && (self.core.mates.horizon(retention, &self.core, env) == Err(NoHorizon::ClocksDisagree)

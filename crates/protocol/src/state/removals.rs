@@ -19,7 +19,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use rightlink_tree::{Fences, High, Key, Revision};
-use rightlink_wire::depot_from;
+use rightlink_wire::series_from;
 use serde::{Deserialize, Serialize};
 
 use self::notes::{Notes, owned};
@@ -176,7 +176,7 @@ impl RemovalNotes {
             if self.has_lost(&keys) {
                 self.raise(Cause::Forgotten, &keys, revision);
             } else if Retention::may_ever_expire(&keys) {
-                let (all, last) = unlisted.entry(depot_from(&keys.low)).or_insert((keys.clone(), revision));
+                let (all, last) = unlisted.entry(series_from(&keys.low)).or_insert((keys.clone(), revision));
                 (all.low, all.high) = (keys.low.min(all.low.clone()), keys.high.max(all.high.clone()));
                 *last = revision.max(*last);
             }

@@ -82,6 +82,7 @@ impl Revocations {
         let roster = machine.roster();
         if std::mem::replace(&mut self.roster_edition, roster.edition) != roster.edition {
             self.guard.set_revoked(&roster.settings.revoked);
+            self.guard.set_tables(roster.tables());
         }
         let heard_at = machine.majority_heard_at().map_or(self.started, |(time, time_of_day)| {
             (self.started.0 + (time - Time::ZERO), SystemTime::UNIX_EPOCH + time_of_day.since_1970())

@@ -172,7 +172,8 @@ impl Mirror {
         self.keeper.apply(page);
         self.copy.apply(page).map_err(|problem| Broken::History.by(problem))?;
         self.tally.records += page.records.len();
-        self.pages += 1;
+        // Beyond the default table there is one empty page, which no group is asked for.
+        self.pages += usize::from(!rightlink_wire::is_reserved(&asked.low));
         if let Some(ClientNo(client)) = self.client.filter(|_| self.pages.is_multiple_of(JUDGED_EVERY)) {
             let timing = Timing { client, invoked: sent_at.as_micros(), completed: world.now().as_micros() };
             world.history().record_copy(timing, &self.copy, &page.covered(&asked));

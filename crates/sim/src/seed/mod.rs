@@ -33,9 +33,9 @@ mod workload;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::feed::Until;
-use rightlink_protocol::{Format, MachineId};
 
 pub use self::combined::run_combined;
 use self::contest::Contests;
@@ -255,7 +255,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let has_bank = plan.mix.has_bank() && world.roster().format() >= Format::V10;
+    let has_bank = plan.mix.has_bank() && world.open_bank();
     let progress = if has_bank { atomics::demand_whole_partitions(world) } else { Ok(()) };
     let progress = progress.and_then(|()| demand_progress(world, &mut workload, rng));
     let progress = progress.and_then(|()| snapshots.map_or(Ok(()), |reader| reader.finish(world)));

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::{Time, TimeOfDay};
+use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
 use super::nemesis::Nemesis;
@@ -158,16 +159,19 @@ fn demand_expiry(world: &mut World) -> Result<(), Violation> {
 }
 
 fn demand_shrinking(world: &mut World) -> Result<(), Violation> {
-    let (client, mut from) = (world.add_client(ClientKind::Smart(world.machines())), Bytes::new());
-    insist("the tree could not be cleared", world, |world| {
-        loop {
-            let write = Write::Clear { from: from.clone(), to: None };
-            match world.call(client, Op::Write { id: None, write }, TIMEOUT)?.result {
-                Ok(Outcome::Cleared { cursor: Some(cursor) }) => from = cursor,
-                ending => return Ok(ending.is_ok()),
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let tables = Vec::from_iter(world.roster().tables().iter().map(|table| table.id.keys()));
+    for Scan { mut from, to, .. } in [Fences::all()].iter().chain(&tables).map(Scan::of) {
+        insist("the tree could not be cleared", world, |world| {
+            loop {
+                let write = Write::Clear { from: from.clone(), to: to.clone() };
+                match world.call(client, Op::Write { id: None, write }, TIMEOUT)?.result {
+                    Ok(Outcome::Cleared { cursor: Some(cursor) }) => from = cursor,
+                    ending => return Ok(ending.is_ok()),
+                }
             }
-        }
-    })?;
+        })?;
+    }
     let shrunk = insist("an empty tree has more than one node on a level", world, |world| {
         world.check_tree()?;
         Ok(world.nodes().all(|node| node.fact.fences.low.is_empty() && node.right.is_none()))

@@ -399,7 +399,7 @@ impl Workload {
             &groups[..if self.rng.u8(..4) == 0 { groups.len().min(2) } else { groups.len() }],
             &mut self.rng,
         );
-        let is_of_bank = self.mix.has_bank() && self.rng.u8(..4) > 0;
+        let is_of_bank = self.mix.has_bank() && world.open_bank() && self.rng.u8(..4) > 0;
         let wish = Move {
             level,
             key: if is_of_bank { Teller::any_key(0, &mut self.rng) } else { self.any_key() }[..].into(),

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_protocol::roster::{Applicant, ReceiptKey, Roster, Settings};
+use rightlink_protocol::roster::{Applicant, ReceiptKey, Roster, Settings, TableChange};
 use rightlink_protocol::{ClusterId, Format, Limits, Machine, MachineId, Start, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
@@ -66,6 +66,8 @@ use crate::{Broken, Violation};
 
 /// How often the whole tree is verified. It also is at each crash.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
+/// The first table of a cluster is the [bank](crate::BANK). One that is founded in format 10 begins with it.
+const CREATE_BANK: TableChange = TableChange::Create { is_timed: false, is_atomic: true, retention: None };
 
 #[derive(Clone, Debug)]
 pub struct Setup {
@@ -183,6 +185,9 @@ impl World {
         let mut roster =
             Roster::found_in(world.setup.format, ClusterId(1), world.setup.settings.clone(), &founders);
         roster.offer_receipt_key(ReceiptKey([7; 16]), 0);
+        if format >= Format::V10 {
+            roster.change_table("bank".into(), CREATE_BANK).expect("it is the first table");
+        }
         for founder in founders {
             world.admit(&founder, roster.clone());
         }

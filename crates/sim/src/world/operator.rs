@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster};
-use rightlink_protocol::{ClientId, ClockReading, MachineId, Retention, codec};
+use rightlink_protocol::{ClientId, ClockReading, Format, MachineId, Retention, codec};
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
@@ -69,6 +69,18 @@ impl World {
         let anchor = ClockReading { time_of_day: World::time_of_day(self.now), elapsed };
         let depots = depots.parse().expect("a list of depots");
         AdminRequest::Set(Setting::Retention(Some(Retention::new(span, depots, anchor))))
+    }
+
+    /// Returns whether the cluster has the [bank](crate::BANK), and asks for it if an upgrade has made that possible.
+    pub fn open_bank(&mut self) -> bool {
+        let roster = self.roster();
+        let is_open = roster.tables().get(crate::BANK).is_some();
+        if let Some(leader) =
+            self.leader_of(roster.home()).filter(|_| !is_open && roster.format() >= Format::V10)
+        {
+            self.tell(leader, &AdminRequest::Set(Setting::Table("bank".into(), super::CREATE_BANK)));
+        }
+        is_open
     }
 
     /// Gives up unreadable leaves in an open handoff, as `rightlink delete --in-handoff` does, and says whether the

@@ -320,7 +320,12 @@ impl World {
     pub fn read_back(&mut self, reverse: bool) -> Result<usize, Violation> {
         let (scan, mut records) =
             (Scan { from: Bytes::new(), to: None, reverse, max_rows: 0, max_bytes: 0 }, 0);
+        let of_tables = Scan { from: rightlink_wire::TABLES_START.into(), ..scan.clone() };
         self.scan_all(scan, |rows| records += rows.len())?;
+        // Only an ascending scan goes from one table to another.
+        if reverse && self.roster().format() >= rightlink_protocol::Format::V10 {
+            self.scan_all(Scan { reverse: false, ..of_tables }, |rows| records += rows.len())?;
+        }
         Ok(records)
     }
 

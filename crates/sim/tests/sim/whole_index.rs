@@ -253,9 +253,14 @@ fn a_recovery_salvages_no_entry_as_a_record() -> Result {
     Ok(())
 }
 
+/// Returns a cluster in which users can have keys in the index's range.
+fn in_format_9() -> Result<Stage> {
+    Stage::new(Setup { format: Format::V9, ..Setup::default() })
+}
+
 /// Returns a cluster whose index is blocked by a record in `MIDDLE`.
-fn blocked(setup: Setup) -> Result<Stage> {
-    let mut stage = Stage::new(setup)?;
+fn blocked() -> Result<Stage> {
+    let mut stage = in_format_9()?;
     stage.put(USERS_KEY)?;
     stage.move_leaves(USERS_KEY, 0, MIDDLE)?;
     stage.set(Setting::ParcelIndex(true))?;
@@ -266,8 +271,8 @@ fn blocked(setup: Setup) -> Result<Stage> {
 /// Bug 356.
 #[test]
 fn a_record_that_blocks_the_index_outlives_a_move_and_a_recovery() -> Result {
-    for (setup, is_lost) in [false, true].into_iter().flat_map(|lost| formats().map(|setup| (setup, lost))) {
-        let mut stage = blocked(setup)?;
+    for is_lost in [false, true] {
+        let mut stage = blocked()?;
         if is_lost {
             let lost = stage.lose_middle()?;
             stage.accept_loss(&lost)?;
@@ -285,28 +290,22 @@ fn a_record_that_blocks_the_index_outlives_a_move_and_a_recovery() -> Result {
 /// Bug 356.
 #[test]
 fn a_range_delete_removes_the_record_that_blocks_the_index() -> Result {
-    for setup in formats() {
-        let mut stage = blocked(setup)?;
-        stage.clear_from(b"z")?;
-        assert!(!stage.holds(USERS_KEY)?);
-        stage.demand_whole_answer()?;
-    }
-    Ok(())
+    let mut stage = blocked()?;
+    stage.clear_from(b"z")?;
+    assert!(!stage.holds(USERS_KEY)?);
+    stage.demand_whole_answer()
 }
 
 #[test]
 fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
-    for format in [Format::OLDEST_SERVED, Format::NEWEST] {
-        let mut stage = delete_a_late_put(format)?;
-        stage.world.run_for(3 * SECOND)?;
-        stage.demand_whole_answer()?;
-    }
-    Ok(())
+    let mut stage = delete_a_late_put()?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.demand_whole_answer()
 }
 
 /// Returns a cluster in which the index's range begins in `LEFT` and ends in `MIDDLE`, and a key of that last part.
-fn divided(format: Format) -> Result<(Stage, Bytes)> {
-    let mut stage = Stage::new(Setup { format, ..Setup::default() })?;
+fn divided() -> Result<(Stage, Bytes)> {
+    let mut stage = in_format_9()?;
     let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
     keys.iter().try_for_each(|key| stage.put(key))?;
     stage.move_leaves(&keys[7], 0, MIDDLE)?;
@@ -320,10 +319,8 @@ fn divided(format: Format) -> Result<(Stage, Bytes)> {
 /// Bug 524.
 #[test]
 fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
-    for (format, stale) in
-        [Format::OLDEST_SERVED, Format::NEWEST].into_iter().flat_map(|it| [(it, LEFT), (it, MIDDLE)])
-    {
-        let (mut stage, last) = divided(format)?;
+    for stale in [LEFT, MIDDLE] {
+        let (mut stage, last) = divided()?;
         let key = if stale == LEFT { last } else { INDEX_START.into() };
         let records = count_all(&mut stage.world)?;
         stage.set(Setting::ParcelIndex(true))?;
@@ -348,7 +345,7 @@ fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
                 let Some(cursor) = page.cursor else { break };
                 scan.resume(cursor);
             }
-            assert_eq!(rows, 9, "{format} {stale} {reverse}");
+            assert_eq!(rows, 9, "{stale} {reverse}");
         }
         let (mut next, mut counted) = (Some(whole.from.clone()), 0);
         while let Some(from) = next {
@@ -383,7 +380,7 @@ fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
 
 #[test]
 fn a_range_delete_by_a_stale_route_goes_on_in_the_range_of_a_former_index() -> Result {
-    let mut stage = Stage::new(Setup::default())?;
+    let mut stage = in_format_9()?;
     stage.set(Setting::ParcelIndex(true))?;
     stage.set(Setting::ParcelIndex(false))?;
     stage.put(USERS_KEY)?;
@@ -418,20 +415,18 @@ fn put_late(late: &Bytes, stage: &mut Stage) -> Result {
 /// Bug 356.
 #[test]
 fn a_record_that_was_put_as_the_index_began_outlives_a_move() -> Result {
-    for format in [Format::NEWEST, Format::OLDEST_SERVED] {
-        let (mut stage, ref late) = divided(format)?;
-        put_late(late, &mut stage)?;
-        stage.world.hold(Chore::Moves, Duration::ZERO);
-        stage.begin_move(late, 0, LEFT)?;
-        stage.world.inject(Fault::Reconnect)?;
-        stage.world.run_for(3 * SECOND)?;
-        assert!(stage.holds(late)?, "the record is hidden in format {format}");
-    }
+    let (mut stage, ref late) = divided()?;
+    put_late(late, &mut stage)?;
+    stage.world.hold(Chore::Moves, Duration::ZERO);
+    stage.begin_move(late, 0, LEFT)?;
+    stage.world.inject(Fault::Reconnect)?;
+    stage.world.run_for(3 * SECOND)?;
+    assert!(stage.holds(late)?, "the record is hidden");
     Ok(())
 }
 
-fn delete_a_late_put(format: Format) -> Result<Stage> {
-    let (mut stage, ref late) = divided(format)?;
+fn delete_a_late_put() -> Result<Stage> {
+    let (mut stage, ref late) = divided()?;
     put_late(late, &mut stage)?;
     stage.world.inject(Fault::Reconnect)?;
     stage.world.run_for(3 * SECOND)?;

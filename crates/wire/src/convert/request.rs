@@ -8,8 +8,8 @@ use rightlink_tree::GroupId;
 use super::op::{op_from_proto, op_to_proto};
 use super::{receipt, shortcut};
 use crate::{
-    Attribution, Author, Caller, CallerNumber, Nonce, Op, ProxyId, Request, Run, SessionId, Stamp, Validity,
-    Via, WireError, WriteId, frame, proto,
+    Attribution, Author, Caller, CallerNumber, Nonce, Op, ProxyId, Request, Run, Scope, SessionId, Stamp,
+    Validity, Via, WireError, WriteId, frame, proto,
 };
 
 impl Request {
@@ -56,6 +56,8 @@ impl Request {
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
                 checked_before: self.seen.checked_before,
+                table: if let Scope::Table(name) = &self.scope { name.to_string() } else { String::new() },
+                is_for_all_tables: self.scope == Scope::Tree,
                 op,
             },
         );
@@ -99,6 +101,8 @@ impl Request {
             receipts,
             recovery,
             checked_before,
+            table,
+            is_for_all_tables,
             op,
         } = frame::read_message(payload)?;
         let nonce = write_id.map_or(Nonce::NONE, |id| id.nonce.into());
@@ -117,7 +121,22 @@ impl Request {
             ticket,
             attribution: attribution.map(attribution_from_proto),
         };
-        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, validity, seen, op })
+        let scope = match (table.is_empty(), is_for_all_tables) {
+            (false, _) => Scope::Table(table.into()),
+            (true, true) => Scope::Tree,
+            (true, false) => Scope::Default,
+        };
+        Ok(Request {
+            id,
+            group: group.map(GroupId),
+            any_replica,
+            caller,
+            time_left,
+            validity,
+            seen,
+            scope,
+            op,
+        })
     }
 }
 

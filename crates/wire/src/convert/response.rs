@@ -136,6 +136,7 @@ fn reason_to_proto(reason: Reason) -> ProtoReason {
         Reason::Unchecked => ProtoReason::Unchecked,
         Reason::SnapshotTooOld => ProtoReason::SnapshotTooOld,
         Reason::SnapshotGap => ProtoReason::SnapshotGap,
+        Reason::NoSuchTable => ProtoReason::NoSuchTable,
         Reason::EntriesUnread => ProtoReason::EntriesUnread,
         Reason::Overtaken => ProtoReason::Overtaken,
     }
@@ -158,6 +159,7 @@ fn reason_from_proto(failure: &proto::Failure) -> Reason {
         ProtoReason::Unchecked => Reason::Unchecked,
         ProtoReason::SnapshotTooOld => Reason::SnapshotTooOld,
         ProtoReason::SnapshotGap => Reason::SnapshotGap,
+        ProtoReason::NoSuchTable => Reason::NoSuchTable,
         ProtoReason::EntriesUnread => Reason::EntriesUnread,
         ProtoReason::Overtaken => Reason::Overtaken,
     }

@@ -10,8 +10,8 @@ use rightlink_tree::{GroupId, Rows};
 
 use super::fields::{Reader, Writer, bytes_key, fixed_key, number_key};
 use crate::{
-    Caller, CallerNumber, Nonce, Op, Outcome, Page, Receipt, Request, Response, Run, Scan, Seen, SessionId,
-    Stamp, Validity, Via, Write, WriteId, frame,
+    Caller, CallerNumber, Nonce, Op, Outcome, Page, Receipt, Request, Response, Run, Scan, Scope, Seen,
+    SessionId, Stamp, Validity, Via, Write, WriteId, frame,
 };
 
 // The fields of `rightlink.proto`. A nested message's are named by their numbers where they are used.
@@ -28,6 +28,7 @@ const RECOVERY: u64 = number_key(25);
 const NOT_AFTER: u64 = number_key(40);
 const RUN: u64 = fixed_key(42);
 const IS_FIRST_ATTEMPT: u64 = number_key(43);
+const TABLE: u64 = bytes_key(80);
 
 const STAMP: u64 = number_key(2);
 const WRITTEN: u64 = bytes_key(6);
@@ -53,6 +54,10 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let not_after = fields.optional(NOT_AFTER, Reader::number)?.map(Stamp);
     let run = Run(fields.optional(RUN, Reader::fixed)?.unwrap_or(0));
     let is_first_attempt = fields.number_or_zero(IS_FIRST_ATTEMPT)? != 0;
+    let scope = match fields.bytes_or_empty(TABLE)? {
+        [] => Scope::Default,
+        name => Scope::Table(str::from_utf8(name).ok()?.to_owned().into()),
+    };
     fields.end()?;
 
     let mut fields = Reader::new(body);
@@ -87,6 +92,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
         seen: Seen::new(recovery, Vec::new()),
         validity: Validity { not_after, run, ticket: None, attribution: None },
+        scope,
         op,
     })
 }
@@ -113,6 +119,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         time_left: _,
         seen,
         validity: Validity { not_after, run, ticket: None, attribution: None },
+        scope: scope @ (Scope::Default | Scope::Table(_)),
         op: op @ (Op::Get { .. } | Op::Scan(_) | Op::Write { write: Write::Put { .. }, .. }),
     } = request
     else {
@@ -157,6 +164,9 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         not_after.iter().for_each(|stamp| fields.number(NOT_AFTER, stamp.0));
         fields.fixed_unless_zero(RUN, run.0);
         fields.unless_zero(IS_FIRST_ATTEMPT, is_first_attempt.into());
+        if let Scope::Table(name) = scope {
+            fields.unless_empty(TABLE, name.as_bytes());
+        }
     });
     true
 }
@@ -305,6 +315,7 @@ mod tests {
                     ticket: None,
                     attribution: None,
                 },
+                scope: if id % 2 == 0 { Scope::Default } else { Scope::Table(id.to_string().into()) },
                 op,
             },
         )

@@ -2,10 +2,10 @@
 //!
 //! A key says of which kind its table is, so applying a log entry needs no catalogue.
 
-use rightlink_tree::{Fences, Key};
+use rightlink_tree::{Fences, Key, first_bytes};
 use serde::{Deserialize, Serialize};
 
-use super::{DEPOT_BYTES, PREFIX_BYTES, RESERVED_START, TABLES_START, depot_and_time};
+use super::{DEPOT_BYTES, PREFIX_BYTES, RESERVED_START, TABLES_START, depot_and_time, depot_from};
 
 /// What comes before the user's key.
 pub const TABLE_PREFIX_BYTES: usize = RESERVED_START.len() + size_of::<u32>();
@@ -60,8 +60,8 @@ impl TableId {
     }
 
     /// Returns the bound just after all of its keys.
-    pub fn end(self) -> [u8; TABLE_PREFIX_BYTES] {
-        TableId(self.0.saturating_add(1)).prefix()
+    pub fn end(self) -> Key {
+        end_of_prefix(&self.prefix()).expect("no kind is 255")
     }
 
     pub fn keys(self) -> Fences {
@@ -75,10 +75,26 @@ impl TableId {
     }
 }
 
+/// Returns the bytes that precede a key's depot or series, and the rest. A table of bytes has neither.
+#[inline]
+pub fn split_timed(key: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (table, rest) = split_table(key);
+    table.is_none_or(|table| table.kind().is_timed).then(|| key.split_at(key.len() - rest.len()))
+}
+
 /// Returns the table of a key in the tree, and the key as that table's users know it.
 #[inline]
 pub fn split_table(key: &[u8]) -> (Option<TableId>, &[u8]) {
     TableId::of(key).map_or((None, key), |table| (Some(table), &key[TABLE_PREFIX_BYTES..]))
+}
+
+/// Returns a number that tells the depots and the series of all tables apart, and rises with the bound.
+#[inline]
+pub fn series_from(bound: &[u8]) -> u64 {
+    match bound < TABLES_START {
+        true => depot_from(bound).into(),
+        false => u64::from_be_bytes(first_bytes(&bound[RESERVED_START.len()..])),
+    }
 }
 
 /// Returns the series and the time in microseconds, if this is a whole key of a timed table.

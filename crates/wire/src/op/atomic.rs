@@ -179,6 +179,15 @@ impl Atomic {
         *self = Bytes::from(packed).try_into().expect("it has the same steps");
     }
 
+    /// Puts the table's prefix before each key.
+    pub(super) fn enter(&mut self, table: crate::TableId) {
+        let mut packed = Vec::with_capacity(2 * self.packed.len());
+        for step in self.steps() {
+            Step { key: &table.key(step.key)[..], ..step }.pack_into(&mut packed);
+        }
+        *self = Bytes::from(packed).try_into().expect("it has the same steps");
+    }
+
     pub(super) fn validate(&self) -> Result<(), String> {
         check_sizes(self.steps().map(|step| (step.key, step.change().and_then(|change| change.value))))?;
         let partition = partition_of(&self.first_key)

@@ -20,6 +20,7 @@ mod reserve;
 mod scan;
 mod snapshot;
 mod summary;
+mod tables;
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Revision};
@@ -34,6 +35,7 @@ pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::snapshot::*;
 pub use self::summary::*;
+pub use self::tables::*;
 use crate::{Explanation, Failure, FailureKind, WriteId};
 
 /// What a client can ask for. Whatever changes records is a [`Write`].

@@ -5,7 +5,7 @@ use rightlink_tree::{Fences, High};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Cost, Declaration, Keys, Server};
-use crate::{END_OF_SCAN_TIMES, KeyKind, depot_and_time, time_bound};
+use crate::{END_OF_SCAN_TIMES, KeyKind, depot_and_time, split_timed, time_bound};
 
 /// Asks about as many of the first keys of a range as one group can in one step.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,22 +87,23 @@ impl Summary {
 impl Grouping {
     /// Returns the bucket of the record with this key.
     pub fn bucket_of(self, key: &[u8]) -> Bucket {
-        match KeyKind::of(key) {
-            KeyKind::Scan { depot, micros, .. } => self.bucket_at((depot, micros)),
-            KeyKind::Short | KeyKind::Text => Bucket::default(),
+        match split_timed(key).map(|(_, key)| KeyKind::of(key)) {
+            Some(KeyKind::Scan { depot, micros, .. }) => self.bucket_at((depot, micros)),
+            Some(KeyKind::Short | KeyKind::Text) | None => Bucket::default(),
         }
     }
 
     /// Returns the bucket of every key in `keys` that is long enough for a scan's, if they all have the same.
     pub fn common_bucket(self, keys: &Fences) -> Option<Bucket> {
-        let (depot, micros) = depot_and_time(&keys.low);
+        let timed = split_timed(&keys.low);
+        let (depot, micros) = depot_and_time(timed.map_or(&[], |(_, low)| low));
         let end = match self {
             Grouping::Total => return Some(Bucket::default()),
             _ if micros >= END_OF_SCAN_TIMES => return None,
             Grouping::Depot => END_OF_SCAN_TIMES,
             Grouping::Hour => (micros - micros % HOUR_MICROS + HOUR_MICROS).min(END_OF_SCAN_TIMES),
         };
-        let end = High::from_bound(Some(&time_bound(depot, end)));
+        let end = High::from_bound(Some(&[timed?.0, &time_bound(depot, end)].concat()));
         (keys.high <= end).then(|| self.bucket_at((depot, micros)))
     }
 

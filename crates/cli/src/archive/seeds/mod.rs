@@ -71,14 +71,19 @@ impl Site<'_> {
         let start = Some(Start::new(Fences::all(), Vec::new(), origin.began, None));
         let begun = match archive.manifest()? {
             Some(begun) => begun,
-            None => archive.write_manifest(&Manifest { origin, parts: None, start: start.clone() })?,
+            None => archive.write_manifest(&Manifest {
+                origin,
+                parts: None,
+                start: start.clone(),
+                tables: None,
+            })?,
         };
         let (origin, records, mut parts) = (begun.origin, records_at(version), Vec::new());
         for keys in [Fences::new(&[], Some(&[5])), Fences::new(&[5], Some(&[10])), Fences::new(&[10], None)] {
             let here = Vec::from_iter(pairs(&records).filter(|(key, _)| keys.contains(key)).map(Into::into));
             parts.push(archive.write_part(0, &part_of(&here, keys, origin))?.entry);
         }
-        archive.write_manifest(&Manifest { origin, parts: Some(parts), start }).map(drop)
+        archive.write_manifest(&Manifest { origin, parts: Some(parts), start, tables: None }).map(drop)
     }
 
     fn follow(&self, archive: &Archive) -> Result {

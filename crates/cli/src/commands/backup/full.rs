@@ -20,6 +20,7 @@ use super::links::{decode, explain};
 use crate::archive::removals::{Exceptions, Reported};
 use crate::archive::revocations::Revocations;
 use crate::archive::shares::Slot;
+use crate::archive::tables::Tables;
 use crate::archive::tip::Tip;
 use crate::archive::{Archive, Entry, Manifest, Origin, Reading, Start, gaps_within};
 use crate::crew::Crew;
@@ -91,10 +92,10 @@ impl FullCopy<'_> {
             Some(begun @ Manifest { origin, parts: None, .. }) if !archive.can_finish(&begun)? => {
                 Some(format!("an unfinished {origin}, from before format 9"))
             }
-            Some(Manifest { origin, parts: None, start }) => {
+            Some(Manifest { origin, parts: None, start, .. }) => {
                 note(format!("Resuming the {origin}."));
                 let start = start.map(|start| Start { is_resumed: true, ..start });
-                return Ok(Found::Resumed(Manifest { origin, parts: None, start }));
+                return Ok(Found::Resumed(Manifest { origin, parts: None, start, tables: None }));
             }
             Some(finished) if self.continues || self.is_owed_a_link(&finished)? => {
                 return Ok(Found::Finished);
@@ -122,6 +123,7 @@ impl FullCopy<'_> {
                 origin,
                 parts: None,
                 start: Some(Start { exceptions, revocations, ..start }),
+                tables: None,
             })
         });
         match begun {
@@ -133,7 +135,7 @@ impl FullCopy<'_> {
     /// Whether expiry is to wait for the backup. One that is not continued needs that only in case it is resumed.
     pub fn holds(&self) -> bool {
         let roster = &self.census.roster;
-        roster.format() >= Format::V10 && (self.continues || roster.settings.retention.is_some())
+        roster.format() >= Format::V10 && (self.continues || roster.has_retention())
     }
 
     /// Ends the backup's hold, if this run or an earlier one has taken one.
@@ -149,7 +151,7 @@ impl FullCopy<'_> {
     }
 
     /// Says whether a run that resumed this copy stopped after finishing it, and before its increment was whole.
-    fn is_owed_a_link(&self, Manifest { origin, start, parts }: &Manifest) -> Result<bool> {
+    fn is_owed_a_link(&self, Manifest { origin, start, parts, .. }: &Manifest) -> Result<bool> {
         let is_whole = parts.as_ref().is_some_and(|parts| gaps_within(parts, &self.slot.keys).is_empty());
         Ok(is_whole
             && start.as_ref().is_some_and(|start| start.is_resumed)
@@ -199,8 +201,13 @@ impl FullCopy<'_> {
             "only a partial backup leaves keys out"
         );
         let start = manifest.start.map(|start| conclude(start, &readings, origin)).transpose()?;
+        let roster =
+            block_on(async { Ok(self.target.fleet()?.roster_since(self.census.roster.edition).await.ok()) })?;
+        let tables = Tables::of(
+            roster.iter().chain([&self.census.roster]).max_by_key(|it| it.edition).expect("there is one"),
+        );
         let parts = archive
-            .write_manifest(&Manifest { origin, parts: Some(parts), start })?
+            .write_manifest(&Manifest { origin, parts: Some(parts), start, tables })?
             .parts
             .expect("it is finished");
         _ = archive.remove_partial_files();

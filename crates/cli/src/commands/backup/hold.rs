@@ -46,7 +46,7 @@ impl Hold {
     pub fn warn_of_lapse(&self, census: &Census) {
         let roster = &census.roster;
         let problem = match roster.hold(&self.name) {
-            _ if roster.settings.retention.is_none() => None,
+            _ if !roster.has_retention() => None,
             None => Some("it had no hold, or an operator has released that".into()),
             Some(hold) => census.lapse_of(hold).map(|cause| format!("its hold has lapsed, since {cause}")),
         };
@@ -92,7 +92,7 @@ impl Hold {
         let placed = client.place_hold(&self.name, Some(place)).await;
         let was_listed = std::mem::replace(&mut self.was_listed, roster.hold(&self.name).is_some());
         match (&placed, std::mem::replace(&mut self.has_failed, placed.is_err())) {
-            _ if roster.settings.retention.is_none() => {}
+            _ if !roster.has_retention() => {}
             (Ok(()), _) if was_listed && !self.was_listed => {
                 note("Warning: an operator has released this backup's hold. It has taken a new one.");
             }

@@ -23,6 +23,7 @@ use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
 use crate::archive::removals::Exceptions;
 use crate::archive::revocations::Revocations;
+use crate::archive::tables::Tables;
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
 use crate::archive::{Origin, Stored};
@@ -303,6 +304,7 @@ impl<'a> Linker<'a> {
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
         self.is_outdated = true;
+        self.find_machines().await.map_err(Stop::ForGood)?;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         let (causes, reported) = (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
         let first = (self.becomes_exact && complete_to.is_some())
@@ -312,6 +314,7 @@ impl<'a> Linker<'a> {
             .map(|it| Exceptions { has_given_up: it.has_given_up || !causes.spared.is_empty(), ..it });
         let link = Link {
             revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
+            tables: Tables::of(&self.roster).or_else(|| self.tip.link.tables.clone()),
             exceptions,
             origin,
             number: number + 1,

@@ -55,6 +55,7 @@ pub struct Args {
 }
 
 pub fn run(target: &Target, args: Args) -> Result {
+    target.enter_all_tables();
     let (root, crew) = (args.location.open()?, Crew::new(target, args.parallel));
     if args.verify {
         return output::line(

@@ -12,7 +12,7 @@ use rightlink_tree::Fences;
 
 use self::saver::{Saver, save};
 use crate::failure::{Exit, Result};
-use crate::notation::Notation;
+use crate::notation::{InTable, Notation};
 use crate::output::{self, Reader};
 use crate::record;
 use crate::target::Target;
@@ -36,6 +36,8 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     notation: Notation,
     #[command(flatten)]
     unit: TimeUnit,
@@ -43,10 +45,10 @@ pub struct Args {
 
 pub async fn run(
     target: &Target,
-    Args { from, to, cursor: path, follow, json, notation, unit }: Args,
+    Args { from, to, cursor: path, follow, json, table, notation, unit }: Args,
 ) -> Result {
-    let from = notation.bound(&unit.settle(&from.unwrap_or_default())?)?;
-    let to = to.map(|to| notation.bound(&unit.settle(&to)?)).transpose()?;
+    let notation = table.enter(target, notation).await?;
+    let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
     let file_error =
         |exit: Exit, error| exit.because(format!("cannot keep the cursor in {}: {error}", path.display()));
     let _lock = saver::lock(&path).map_err(|error| match error {
@@ -103,7 +105,7 @@ fn lines(page: &ChangePage, json: bool, notation: Notation) -> String {
     let mut out = output::printable(&replacements).into_owned();
     for (key, value, revision) in page.entries() {
         if json {
-            record::write_json(&mut out, key, value, Some(revision), notation.hex);
+            record::write_json(&mut out, key, value, Some(revision), notation);
         } else {
             out.extend(["put\t", &notation.show_key(key), "\t", &notation.show_value(value), "\n"]);
         }

@@ -9,6 +9,7 @@ use super::csv_syntax::{BadQuote, Cell, cells, stays_open};
 use super::fields::{Field, Reading, Role};
 use super::parse::{Parsed, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
+use crate::notation::KeyForm;
 use crate::record::{CSV_HEX_PREFIX, CSV_REPEATED_HEX_PREFIX};
 use crate::spreadsheet::is_rounded_number;
 
@@ -21,7 +22,7 @@ const MAX_TITLE_LINES: usize = 100;
 pub fn rows(mut text: Text, reading: &Reading) -> (usize, impl Iterator<Item = Parsed>) {
     let mut head: Vec<_> = text.by_ref().take(MAX_TITLE_LINES).collect();
     let (title_lines, layout) =
-        Layout::find(head.iter().map(|(_, line)| line.as_deref().unwrap_or_default()));
+        Layout::find(head.iter().map(|(_, line)| line.as_deref().unwrap_or_default()), reading.form);
     let body = head.split_off(title_lines);
     // A line that could not be read may be a record.
     let mut lines = head.into_iter().filter(|(_, line)| line.is_err()).chain(body).chain(text);
@@ -36,9 +37,11 @@ pub fn rows(mut text: Text, reading: &Reading) -> (usize, impl Iterator<Item = P
     (title_lines, in_parallel(rows, move |row| shared_layout.read(row, &shared_reading)))
 }
 
-/// Returns a column's role. An empty cell under `key` could not be told from the empty key, so CSV has no such column.
-fn role_of_column(name: &str) -> Role {
-    Some(Role::of(name)).filter(|&role| role != Role::Key).unwrap_or(Role::Extra)
+/// Returns a column's role. An empty cell under `key` could not be told from a scan's, so only a table of bytes has such a column.
+fn role_of_column(name: &str, form: KeyForm) -> Role {
+    Some(Role::of(name, form))
+        .filter(|&role| role != Role::Key || form == KeyForm::Bytes)
+        .unwrap_or(Role::Extra)
 }
 
 /// Returns which cell of the line has a depot or exported bytes, if the line could begin a record. Its quotes need not pair up.
@@ -80,28 +83,39 @@ struct Layout {
 }
 
 impl Layout {
-    fn new<'a>(separator: char, names: impl Iterator<Item = &'a str> + Clone) -> Layout {
-        let column = |(index, name): (usize, &str)| match (name.trim(), role_of_column(name)) {
+    fn new<'a>(separator: char, names: impl Iterator<Item = &'a str> + Clone, form: KeyForm) -> Layout {
+        let column = |(index, name): (usize, &str)| match (name.trim(), role_of_column(name, form)) {
             ("", _) => (format!("column {}", index + 1), Role::Extra),
             (name, role) => (name.into(), role),
         };
         Layout {
             separator,
-            is_padded: names.clone().any(|name| is_padded(name) && role_of_column(name) != Role::Extra),
+            is_padded: names.clone().any(|name| is_padded(name) && role_of_column(name, form) != Role::Extra),
             columns: names.enumerate().map(column).collect(),
         }
     }
 
     /// Goes by the first line that is a header or could be a record, and returns how many lines of title precede it.
     /// Only a header can follow a title, since anything else may be a record with a mistake in it.
-    fn find<'a>(lines: impl Iterator<Item = &'a str>) -> (usize, Layout) {
-        let usual = |separator| (0, Layout::new(separator, USUAL_COLUMNS.into_iter()));
+    fn find<'a>(lines: impl Iterator<Item = &'a str>, form: KeyForm) -> (usize, Layout) {
+        let columns: &[&str] = if form == KeyForm::Bytes { &["key", "value"] } else { &USUAL_COLUMNS };
+        let usual = |separator| (0, Layout::new(separator, columns.iter().copied(), form));
         for (index, line) in lines.enumerate() {
             let mut headers = SEPARATORS.into_iter().filter_map(|separator| {
-                Some(Layout::new(separator, cells(line, separator).ok()?.iter().map(|cell| &*cell.text)))
+                Some(Layout::new(
+                    separator,
+                    cells(line, separator).ok()?.iter().map(|cell| &*cell.text),
+                    form,
+                ))
             });
             if let Some(layout) = headers.find(Layout::names_a_key) {
                 return (index, layout);
+            }
+            // Any line may be a record there, so none is a title.
+            if form == KeyForm::Bytes && !line.trim().is_empty() {
+                return usual(
+                    SEPARATORS.into_iter().find(|&separator| line.contains(separator)).unwrap_or(','),
+                );
             }
             let signs = SEPARATORS
                 .into_iter()
@@ -115,7 +129,7 @@ impl Layout {
 
     fn names_a_key(&self) -> bool {
         let has = |role| self.columns.iter().any(|column| column.1 == role);
-        has(Role::Depot) && has(Role::Parcel) && (has(Role::Time) || has(Role::Micros))
+        has(Role::Key) || has(Role::Depot) && has(Role::Parcel) && (has(Role::Time) || has(Role::Micros))
     }
 
     /// Returns the row that begins with the line `text`, and takes its further lines from `more`.
@@ -141,7 +155,8 @@ impl Layout {
     /// Reads a row. An empty one has no record, and nor has the header, wherever it is repeated.
     fn read(&self, text: &str, reading: &Reading) -> Result<Option<(Bytes, Bytes)>, String> {
         let row = cells(text, self.separator).map_err(|_| stray_quote("does not end with one"))?;
-        let roles = row.iter().map(|cell| role_of_column(&cell.text)).chain(iter::repeat(Role::Extra));
+        let roles =
+            row.iter().map(|cell| role_of_column(&cell.text, reading.form)).chain(iter::repeat(Role::Extra));
         let is_header = iter::zip(&self.columns, roles).all(|(column, role)| column.1 == role);
         let is_renamed = |((name, role), cell): &(&(String, Role), &Cell)| {
             *role == Role::Extra && !is_blank(cell) && name != cell.text.trim()

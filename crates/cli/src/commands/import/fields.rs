@@ -4,10 +4,11 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use encoding_rs::Encoding;
-use rightlink_client::{KeyError, ScanKey};
-use rightlink_wire::scan_fields;
+use rightlink_client::{KeyError, MAX_TABLE_KEY_BYTES, ScanKey};
+use rightlink_wire::{parcel_of, scan_fields};
 
 use super::times::Times;
+use crate::notation::KeyForm;
 
 /// The flags that settle what an input leaves open.
 #[derive(Clone, clap::Args)]
@@ -21,6 +22,8 @@ pub struct Reading {
     #[arg(long, value_name = "NAME")]
     #[arg(value_parser = |name: &str| Encoding::for_label_no_replacement(name.as_bytes()).ok_or("no such encoding"))]
     pub encoding: Option<&'static Encoding>,
+    #[arg(skip)]
+    pub form: KeyForm,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -47,7 +50,16 @@ pub enum Role {
 
 impl Role {
     /// Goes by a name's letters and digits, in either case.
-    pub fn of(name: &str) -> Role {
+    pub fn of(name: &str, form: KeyForm) -> Role {
+        match (Role::in_default_table(name), form) {
+            (Role::Extra, KeyForm::Timed) if name.trim().eq_ignore_ascii_case("series") => Role::Depot,
+            (Role::Extra, KeyForm::Timed) if name.trim().eq_ignore_ascii_case("id") => Role::Parcel,
+            (Role::Depot | Role::Micros | Role::Time | Role::Parcel, KeyForm::Bytes) => Role::Extra,
+            (role, _) => role,
+        }
+    }
+
+    fn in_default_table(name: &str) -> Role {
         const NAMES: [(&str, Role); 11] = [
             ("depot", Role::Depot),
             ("micros", Role::Micros),
@@ -94,6 +106,15 @@ impl Reading {
     /// Returns the key and the value. No field is left out unless a flag says so.
     pub fn record(&self, fields: &[Field]) -> Result<(Bytes, Bytes), String> {
         let (key, value) = (self.key(fields)?, self.value(fields)?);
+        if self.form != KeyForm::Scans && key.len() > MAX_TABLE_KEY_BYTES {
+            return Err(format!(
+                "the key has {} bytes, and the limit in a table is {MAX_TABLE_KEY_BYTES}",
+                key.len()
+            ));
+        }
+        if self.form == KeyForm::Timed && parcel_of(&key).is_none() {
+            return Err("the keys of this table are SERIES/TIME/ID".into());
+        }
         let key_hex = find(fields, Role::KeyHex)?.map(|_| &key[..]);
         let value_hex = find(fields, Role::ValueHex)?.and_then(|hex| unhex(hex).ok());
         let is_edited = |field: &&Field| match field.role {
@@ -122,6 +143,7 @@ impl Reading {
     /// Whether the field says something else of the key than an export would.
     fn contradicts(&self, Field { role, text, .. }: &Field, key: &[u8]) -> bool {
         match (role, scan_fields(key)) {
+            (Role::Key, _) if self.form == KeyForm::Bytes => *text != String::from_utf8_lossy(key),
             (Role::Key, _) => ScanKey::parse_key(text).is_ok_and(|given| given != key),
             (Role::Depot, Some((depot, ..))) => text.trim().parse() != Ok(depot),
             // Many programs that pass JSON on round its numbers.
@@ -138,6 +160,13 @@ impl Reading {
         if let Some(hex) = find(fields, Role::KeyHex)? {
             return unhex(hex);
         }
+        if self.form == KeyForm::Bytes {
+            let is_empty_cell =
+                |field: &Field| field.role == Role::Key && field.json.is_none() && field.text.is_empty();
+            let key = find(fields, Role::Key)?.filter(|_| !fields.iter().any(is_empty_cell));
+            return Ok(key.ok_or_else(|| missing("key"))?.to_owned().into());
+        }
+        let [depot_name, parcel_name] = self.form.field_names();
         match find(fields, Role::Key)? {
             Some(key) if depot.or(micros).or(time).or(parcel).is_none() => {
                 return ScanKey::parse_key(key).map_err(|error| error.to_string());
@@ -157,7 +186,7 @@ impl Reading {
                 "the parcel {number} is a number that may have been rounded. Give the id as a string"
             ));
         }
-        let depot = depot.ok_or_else(|| missing("depot"))?.trim();
+        let depot = depot.ok_or_else(|| missing(depot_name))?.trim();
         let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
         let micros = match (micros, time) {
             (Some(micros), None) => self.times.unit.imported_micros(micros.trim())?,
@@ -165,7 +194,7 @@ impl Reading {
             (Some(_), Some(_)) => return Err("give either `micros` or `time`, but not both".into()),
             (None, None) => return Err(missing("micros` or `time")),
         };
-        match parcel.ok_or_else(|| missing("parcel"))? {
+        match parcel.ok_or_else(|| missing(parcel_name))? {
             "" => Err("the parcel is empty".into()),
             parcel => ScanKey::checked(depot, micros, parcel.to_owned())
                 .map(|key| key.encode())

@@ -84,6 +84,8 @@ impl WriteIds {
         let stamped_at = Instant::now();
         // Numbers begin again after some dozens of recoveries, each of which sets the clock ahead. So does the session.
         let mut digest = Xxh3::with_seed(stamp.0 >> (u64::BITS - COUNT_BITS));
+        // The same records for another table are other writes.
+        client.current_table().iter().for_each(|table| digest.update(&table.id().prefix()));
         for bytes in records.iter().flat_map(|&(key, value)| [key, value]) {
             digest.update(&(bytes.len() as u64).to_be_bytes());
             digest.update(bytes);

@@ -87,7 +87,13 @@ fn record(object: &str, reading: &Reading) -> Result<(Bytes, Bytes), String> {
             Some(inside) if inside.contains('\\') => serde_json::from_str(json.get()).map_err(describe)?,
             inside => inside.unwrap_or(json.get()).into(),
         };
-        fields.push(Field { name, role: Role::of(name), text, json: Some(json.get()), repeats_text: false });
+        fields.push(Field {
+            name,
+            role: Role::of(name, reading.form),
+            text,
+            json: Some(json.get()),
+            repeats_text: false,
+        });
     }
     reading.record(&fields)
 }

@@ -26,7 +26,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use rightlink_client::Client;
-use rightlink_wire::{Fill, Write};
+use rightlink_wire::{Fill, TABLE_PREFIX_BYTES, Write};
 use tokio::sync::mpsc;
 
 use self::fields::Reading;
@@ -37,6 +37,7 @@ use self::source::Source;
 use self::stretch::{Conflicts, Stretch, stretches};
 use crate::bulk::{self, Fate, Record};
 use crate::failure::{Exit, Failure, Result};
+use crate::notation::{InTable, Notation};
 use crate::output::{self, count, note};
 use crate::patience::{Patience, is_back_pressure};
 use crate::progress::Progress;
@@ -53,11 +54,14 @@ pub struct Args {
     /// JSON lines or CSV [default: stdin]
     file: Option<PathBuf>,
     #[command(flatten)]
+    table: InTable,
+    #[command(flatten)]
     reading: Reading,
 }
 
-pub async fn run(target: &Target, args: Args) -> Result {
+pub async fn run(target: &Target, mut args: Args) -> Result {
     target.addresses()?;
+    args.reading.form = args.table.enter(target, Notation::default()).await?.form;
     let mut source = Source::open(args.file.as_deref())?;
     let (total, ascends) = validate(parse::lines(source.read()?, &args.reading).1)?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
@@ -206,7 +210,7 @@ impl Pass<'_> {
         let Pass { client, stretch, records, ids } = self;
         let place = |index: usize| Some(Place::of(stretch, index));
         let is_wanted = |index: &usize| wanted.len() == records.len() || wanted.binary_search(index).is_ok();
-        let batches = bulk::batches(records);
+        let batches = bulk::batches(records, client.current_table().map_or(0, |_| TABLE_PREFIX_BYTES));
         let fill = |number: usize, rows: Fill| {
             if !batches[number].clone().all(|index| is_wanted(&index)) {
                 return std::future::ready(Ok(false)).left_future();

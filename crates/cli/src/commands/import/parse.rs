@@ -25,7 +25,8 @@ JSON lines, as `scan --json` prints them, or an array of such objects:
 CSV as `scan --csv` prints it, or with commas, semicolons, tabs or bars. The header is optional, may follow a title, and may give the columns in \
 another order. A time is RFC 3339 or microseconds:
   depot,time,parcel,value
-  17,2027-01-01T00:00:00Z,1Z9,belt 4";
+  17,2027-01-01T00:00:00Z,1Z9,belt 4
+A timed table has series and id in place of depot and parcel. A table of bytes has only key and value.";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Line {

@@ -5,6 +5,7 @@ use rightlink_client::ScanKey;
 
 use super::fields::Reading;
 use super::parse::{Line, Parsed, lines};
+use crate::notation::{KeyForm, Notation};
 
 fn parsed(input: &str) -> Vec<String> {
     let show = |line: Parsed| match line {
@@ -190,6 +191,42 @@ fn an_array_that_is_cut_short_is_refused() {
 }
 
 #[test]
+fn whatever_scan_prints_of_a_table_is_read_back_exactly() {
+    let timed =
+        [ScanKey::new(4, 1_798_876_800_000_000, "a,b").encode(), ScanKey::new(4, 5, &b"\xff"[..]).encode()];
+    let bytes = [
+        &b""[..],
+        b"17/truck-7/1Z9",
+        b"key",
+        b" a,\"b ",
+        b"a\nb",
+        b"\xff",
+        br"\x41",
+        b"=1",
+        b"007",
+        &timed[0],
+    ];
+    let keys = bytes
+        .map(|key| (KeyForm::Bytes, key))
+        .into_iter()
+        .chain(timed.iter().map(|key| (KeyForm::Timed, &key[..])));
+    let command = Reading::augment_args(Command::new("import").no_binary_name(true));
+    let mut reading = Reading::from_arg_matches(&command.get_matches_from([""; 0])).unwrap();
+    for ((form, key), hex) in keys.flat_map(|key| [(key, false), (key, true)]) {
+        for value in [&b""[..], b"value", b"\xff", b"a,b\nc,d"] {
+            let (mut json, mut csv) = (String::new(), format!("{}\n", crate::record::csv_header(form)));
+            crate::record::write_json(&mut json, key, value, None, Notation { hex, form });
+            crate::record::write_csv(&mut csv, key, value, Notation { hex, form });
+            reading.form = form;
+            for (text, number) in [(json, 1), (csv, 2)] {
+                let record = Line { number, key: key.to_vec().into(), value: value.to_vec().into() };
+                assert_eq!(Vec::from_iter(lines(text.as_bytes(), &reading).1), [Ok(record)], "{text}");
+            }
+        }
+    }
+}
+
+#[test]
 fn whatever_scan_prints_is_read_back_exactly() {
     let in_1970 = ScanKey::new(17, 1_798_876_800, " 1Z9 ").encode();
     let parcels = [&b"a,\"b"[..], b"a\nb", b"\xff", br"\x41", b"=1", b"\t"];
@@ -208,9 +245,10 @@ fn whatever_scan_prints_is_read_back_exactly() {
     ];
     for key in keys.into_iter().chain(scans.iter().map(|key| &key[..])) {
         for (value, hex) in values.into_iter().flat_map(|value| [(value, false), (value, true)]) {
-            let (mut json, mut csv) = (String::new(), format!("{}\n", crate::record::CSV_HEADER));
-            crate::record::write_json(&mut json, key, value, None, hex);
-            crate::record::write_csv(&mut csv, key, value, hex);
+            let (mut json, mut csv) =
+                (String::new(), format!("{}\n", crate::record::csv_header(KeyForm::Scans)));
+            crate::record::write_json(&mut json, key, value, None, Notation { hex, ..Notation::default() });
+            crate::record::write_csv(&mut csv, key, value, Notation { hex, ..Notation::default() });
             for (text, number) in [(json, 1), (csv, 2)] {
                 let record = Line { number, key: key.to_vec().into(), value: value.to_vec().into() };
                 assert_eq!(read(text.as_bytes(), ""), [Ok(record)], "{text}");
@@ -221,7 +259,10 @@ fn whatever_scan_prints_is_read_back_exactly() {
 
 #[test]
 fn a_row_that_gives_its_value_as_text_and_in_hexadecimal_is_refused() {
-    assert_eq!(parsed(&format!("{}\n17,0,1Z9,edited,,\\xff\n", crate::record::CSV_HEADER)), ["2 bad"]);
+    assert_eq!(
+        parsed(&format!("{}\n17,0,1Z9,edited,,\\xff\n", crate::record::csv_header(KeyForm::Scans))),
+        ["2 bad"]
+    );
 }
 
 #[test]
@@ -236,11 +277,11 @@ fn an_export_comes_back_exactly_after_its_columns_were_edited() {
     for seed in 0..200 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (key, value) = (rng.choice(&keys).unwrap(), rng.choice(values).unwrap());
-        let mut export = format!("{}\n", crate::record::CSV_HEADER);
+        let mut export = format!("{}\n", crate::record::csv_header(KeyForm::Scans));
         if rng.bool() {
             export.make_ascii_uppercase();
         }
-        crate::record::write_csv(&mut export, key, value, false);
+        crate::record::write_csv(&mut export, key, value, Notation::default());
         let (mut order, separator) = ([0, 1, 2, 3, 4, 5, 6], rng.choice([",", ", ", ";", "\t"]).unwrap());
         rng.shuffle(&mut order);
         let edit = |line: &str| {
@@ -255,7 +296,10 @@ fn an_export_comes_back_exactly_after_its_columns_were_edited() {
 
 #[test]
 fn the_header_of_an_export_does_not_pass_for_a_repeat_of_another() {
-    let joined = format!("depot,time,parcel,value,a,b\n{}\n17,0,1Z9,,,\\xff\n", crate::record::CSV_HEADER);
+    let joined = format!(
+        "depot,time,parcel,value,a,b\n{}\n17,0,1Z9,,,\\xff\n",
+        crate::record::csv_header(KeyForm::Scans)
+    );
     assert!(read(joined.as_bytes(), "--extra-fields drop")[0].is_err());
 }
 
@@ -329,10 +373,10 @@ fn a_null_is_kept_with_the_other_extra_fields() {
 fn an_edit_beside_the_hexadecimal_form_is_refused_and_not_ignored() {
     let key = ScanKey::new(17, 1_798_761_600_000_000, "1Z9").encode();
     let (mut json, mut text_key, mut csv) =
-        (String::new(), String::new(), format!("{}\n", crate::record::CSV_HEADER));
-    crate::record::write_json(&mut json, &key, b"belt", None, true);
-    crate::record::write_json(&mut text_key, b"door", b"belt", None, false);
-    crate::record::write_csv(&mut csv, &key, b"belt", true);
+        (String::new(), String::new(), format!("{}\n", crate::record::csv_header(KeyForm::Scans)));
+    crate::record::write_json(&mut json, &key, b"belt", None, Notation { hex: true, ..Notation::default() });
+    crate::record::write_json(&mut text_key, b"door", b"belt", None, Notation::default());
+    crate::record::write_csv(&mut csv, &key, b"belt", Notation { hex: true, ..Notation::default() });
     let edits = [
         (&json, ":17,", ":18,"),
         (&json, "7616", "7617"),
@@ -355,14 +399,14 @@ fn no_cell_of_an_export_begins_a_formula_whatever_a_spreadsheet_splits_at() {
         ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", " =1", "a;=1+1", "a\t=1", "a\n=1", "a;\"=1", "-1+A1"]
     {
         let (key, mut row) = (ScanKey::new(1, 0, text).encode(), String::new());
-        crate::record::write_csv(&mut row, &key, text.as_bytes(), false);
+        crate::record::write_csv(&mut row, &key, text.as_bytes(), Notation::default());
         let mut cells = row.split([',', ';', '\t', '\n']).map(|cell| cell.trim_start_matches(['"', ' ']));
         assert!(!cells.any(|cell| cell.starts_with(['=', '+', '-', '@'])), "{row}");
-        let export = format!("{}\n{row}", crate::record::CSV_HEADER);
+        let export = format!("{}\n{row}", crate::record::csv_header(KeyForm::Scans));
         assert_eq!(read(export.as_bytes(), ""), [Ok(Line { number: 2, key, value: text.into() })]);
     }
     let mut row = String::new();
-    crate::record::write_csv(&mut row, &ScanKey::new(1, 0, "A-1").encode(), b"-18.5", false);
+    crate::record::write_csv(&mut row, &ScanKey::new(1, 0, "A-1").encode(), b"-18.5", Notation::default());
     assert!(row.contains(",A-1,-18.5,"), "{row}");
 }
 

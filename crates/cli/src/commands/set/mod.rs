@@ -10,7 +10,7 @@ use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::Retention;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
-use rightlink_protocol::roster::{Roster, is_roster_group};
+use rightlink_protocol::roster::{Roster, TableChange, is_roster_group};
 use rightlink_wire::{Address, node_address};
 
 use crate::failure::{Exit, Result};
@@ -45,8 +45,7 @@ enum Change {
     },
     /// Keep an index by parcel, for `rightlink where`, or remove it
     ///
-    /// Turning it on indexes the records that exist, and shows the progress. While it is on, the keys that begin with eight
-    /// bytes of 0xff are its own, so it refuses to start if there are any.
+    /// Turning it on indexes the default table's records, and shows the progress. It is the table `system.parcels`.
     ParcelIndex { switch: parcel_index::Switch },
 }
 
@@ -90,7 +89,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
             "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
             list(distinct(unaware.iter().map(|shard| node_address(shard))))
         ));
-        if let Setting::Retention(_) = setting {
+        if matches!(setting, Setting::Retention(_) | Setting::Table(_, TableChange::Retain(..))) {
             // Until their leases have run out, they may remove records by the old setting. Their clocks may be a little slow.
             tokio::time::sleep(Retention::LEASE + Retention::LEASE / 4).await;
         }
@@ -127,6 +126,11 @@ fn is_in_force(setting: &Setting, roster: &Roster) -> bool {
         Setting::ParcelIndex(on) => roster.parcel_index().is_on() == *on,
         Setting::MaxHold(span) => roster.max_hold() == *span,
         Setting::Release(name) => roster.hold(name).is_none(),
+        Setting::Table(name, TableChange::Create { .. }) => roster.tables().named(name).is_some(),
+        Setting::Table(_, TableChange::Retain(id, retention)) => {
+            roster.tables().get(*id).is_some_and(|table| table.retention == *retention)
+        }
+        Setting::Table(_, TableChange::Drop(id)) => roster.tables().has_dropped(*id),
         Setting::Revoke(name) => settings.revoked.contains(name),
         Setting::Reinstate(name) => !settings.revoked.contains(name),
     }

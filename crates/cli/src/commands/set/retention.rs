@@ -30,9 +30,9 @@ pub struct Args {
 }
 
 /// A span with its text. `None` is off. The alias keeps `clap` from taking the argument for an optional one.
-type Span = Option<(Duration, String)>;
+pub type Span = Option<(Duration, String)>;
 
-fn span(text: &str) -> std::result::Result<Span, String> {
+pub fn span(text: &str) -> std::result::Result<Span, String> {
     match text {
         "off" => Ok(None),
         _ => target::duration(text)
@@ -68,7 +68,7 @@ pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> R
 }
 
 /// Waits until the leaders have applied what is in their logs now, which may be removals by the old setting.
-async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
+pub async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
     let (deadline, mut ends) = (Instant::now() + timeout, BTreeMap::new());
     let unsure = || {
         Exit::Unknown.because(
@@ -89,9 +89,12 @@ async fn await_logs(fleet: &Fleet, timeout: Duration) -> Result {
     }
 }
 
-/// Shows what the retention would remove. It is anchored to the time that was shown, so the user's consent covers
-/// no jump of the clocks that comes later, not even one while the question is open.
-async fn propose(target: &Target, (span, typed): (Duration, String), depots: Depots) -> Result<Retention> {
+/// Returns a retention that is anchored to the present time, with the census that gave that and its reading of the clocks.
+pub async fn anchored(
+    target: &Target,
+    (span, typed): (Duration, String),
+    depots: Depots,
+) -> Result<(Retention, Census, ClockReading)> {
     let asked_at = wall_clock::now();
     let census = Census::take(&target.fleet()?).await?;
     let unknown =
@@ -100,6 +103,17 @@ async fn propose(target: &Target, (span, typed): (Duration, String), depots: Dep
     let anchor = witnessed(clocks, asked_at)?;
     let mut retention = Retention::new(span, depots, anchor);
     retention.ext.typed = (census.roster.format() >= Format::V10).then_some(typed);
+    Ok((retention, census, clocks))
+}
+
+/// Shows what the retention would remove from the command's table. It is anchored to the time that was shown, so the user's consent
+/// covers no jump of the clocks that comes later, not even one while the question is open.
+pub async fn propose(target: &Target, span: (Duration, String), depots: Depots) -> Result<Retention> {
+    let (mut retention, census, clocks) = anchored(target, span, depots).await?;
+    let (anchor, table) = (retention.anchor, target.table().map(|table| table.id()));
+    // The table's client has its users' keys, which are laid out as the default table's.
+    let of_own_keys = retention.clone();
+    retention.ext.table = table;
     let horizon = retention.horizon(anchor).expect("a reading agrees with itself");
     let [now, own, before] = [clocks.time_of_day, anchor.time_of_day, horizon].map(wall_clock::show);
     if retention.delay(clocks) >= Duration::from_secs(1) {
@@ -112,10 +126,10 @@ async fn propose(target: &Target, (span, typed): (Duration, String), depots: Dep
          then on whatever gets that old.",
         describe(&retention)
     ));
-    if let Some(old) = &census.roster.settings.retention {
+    if let Some(old) = census.roster.retentions().find(|old| old.ext.table == table) {
         note(format!("It replaces the retention of {}.", describe(old)));
     }
-    confirm::show(&target.client().await?, &Expired { retention: &retention, horizon }).await;
+    confirm::show(&target.client().await?, &Expired { retention: &of_own_keys, horizon }).await;
     Ok(retention)
 }
 
@@ -133,8 +147,11 @@ fn witnessed(clocks: ClockReading, asked_at: TimeOfDay) -> Result<ClockReading> 
     Ok(ClockReading { time_of_day: clocks.time_of_day.min(asked_at), ..clocks })
 }
 
-fn describe(retention: &Retention) -> String {
-    format!("{} for depots {}", retention.span_text(), retention.depots)
+pub fn describe(retention: &Retention) -> String {
+    match retention.ext.table {
+        Some(_) => retention.span_text(),
+        None => format!("{} for depots {}", retention.span_text(), retention.depots),
+    }
 }
 
 /// The records that a retention removes at once.

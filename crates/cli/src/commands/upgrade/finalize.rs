@@ -9,10 +9,12 @@ use rightlink_census::{Fleet, unnamed_callers};
 use rightlink_protocol::Format;
 use rightlink_protocol::admin::{AdminRequest, UpgradeRequest};
 
+use super::reserved;
 use super::survey::Survey;
 use crate::confirm::Consent;
 use crate::failure::{Exit, Result};
 use crate::output::{count, note};
+use crate::target::Target;
 use crate::{clocks, wait};
 
 const FORMAT: Format = Format::NEWEST;
@@ -26,7 +28,7 @@ pub struct Args {
     consent: Consent,
 }
 
-pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
+pub async fn run(target: &Target, fleet: &Fleet, survey: Survey, args: Args) -> Result {
     let cluster = survey.roster.cluster;
     if survey.is_finalized() {
         note(format!("Cluster {cluster} is in format {FORMAT} already."));
@@ -40,6 +42,9 @@ pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
         check_callers(fleet, &survey, args.shut_out_callers).await?;
         let agreement = clocks::require_agreement(&survey.roster, fleet, clocks::LONGEST_WAIT).await;
         agreement.map_err(|failure| failure.and("Nothing was changed."))?;
+        reserved::require_vacant(target, false)
+            .await
+            .map_err(|failure| failure.and("Nothing was changed."))?;
     }
     note(format!(
         "This moves cluster {cluster}, with {}, to format {FORMAT}. Earlier releases can then neither open its \
@@ -47,7 +52,7 @@ pub async fn run(fleet: &Fleet, survey: Survey, args: Args) -> Result {
         count(survey.members.len(), "machine")
     ));
     args.consent.require()?;
-    finish(fleet, survey).await.map_err(|reason| {
+    finish(target, fleet, survey).await.map_err(|reason| {
         Exit::Unknown.because(format!(
             "the upgrade was interrupted: {reason}\nIt may be too late for any machine to go back. Run the same \
              command again."
@@ -79,7 +84,7 @@ fn require_no_obstacle(survey: &Survey) -> std::result::Result<(), String> {
 }
 
 /// Takes a new survey after each step, which also finds a machine that has joined meanwhile.
-async fn finish(fleet: &Fleet, mut survey: Survey) -> std::result::Result<(), String> {
+async fn finish(target: &Target, fleet: &Fleet, mut survey: Survey) -> std::result::Result<(), String> {
     let deadline = Instant::now() + wait::patience(survey.members.len());
     while !survey.is_finalized() {
         require_no_obstacle(&survey)?;
@@ -87,6 +92,9 @@ async fn finish(fleet: &Fleet, mut survey: Survey) -> std::result::Result<(), St
             return Err(
                 "some machines or groups have yet to follow the roster. See `rightlink status`.".into()
             );
+        }
+        if survey.roster.format() < FORMAT && survey.members.iter().all(|member| member.is_sealed()) {
+            reserved::require_vacant(target, true).await.map_err(|failure| failure.message)?;
         }
         step(fleet, &survey).await.map_err(|error| format!("{}.", error.reason()))?;
         wait::pause(survey.members.len()).await;

@@ -1,6 +1,7 @@
 //! `rightlink upgrade`
 
 mod finalize;
+pub(super) mod reserved;
 mod survey;
 
 use rightlink_census::{Fleet, unnamed_callers};
@@ -39,7 +40,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     match args.action {
         Action::Status { json: true } => output::line(to_json(&survey, &obstacles(&fleet, &survey).await)),
         Action::Status { json: false } => output::line(to_text(&survey, &obstacles(&fleet, &survey).await)),
-        Action::Finalize(args) => finalize::run(&fleet, survey, args).await,
+        Action::Finalize(args) => finalize::run(target, &fleet, survey, args).await,
     }
 }
 

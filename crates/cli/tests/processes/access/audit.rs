@@ -47,8 +47,17 @@ async fn each_act_is_listed_once_under_its_true_author_and_a_flood_of_denials_ta
             Some(Box::new(Attribution { author: Some(Author::new("admin", None)), command: None }));
         let validity = Validity { attribution, ..Validity::default() };
         let (group, caller, time_left, seen) = Default::default();
-        let forged =
-            Request { id: 1, group, any_replica: false, caller, time_left, seen, validity, op: clear(depot) };
+        let forged = Request {
+            id: 1,
+            group,
+            any_replica: false,
+            caller,
+            time_left,
+            seen,
+            validity,
+            scope: Default::default(),
+            op: clear(depot),
+        };
         let mut line = connect(&janitor, at);
         line.write(|out| forged.encode_frame(out)).and_then(|()| line.frame()).unwrap();
     }

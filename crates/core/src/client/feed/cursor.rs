@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use rightlink_tree::{Fences, High, Key, Revision};
-use rightlink_wire::{ChangePage, Changes, Epoch, Lineage, Receipt, Scan, Seen};
+use rightlink_wire::{ChangePage, Changes, Epoch, Lineage, Receipt, Scan, Seen, TableId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +25,8 @@ pub struct Cursor {
     pieces: BTreeMap<Key, Piece>,
     /// What the last page of the parcel index's range said of how often that index has been turned on or off.
     index_switches: u32,
+    /// The table whose keys these are, unless that is the default one.
+    pub table: Option<TableId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ impl Cursor {
             epoch: None,
             pieces: [(from.into(), Piece::default())].into(),
             index_switches: 0,
+            table: None,
         }
     }
 
@@ -150,13 +153,15 @@ impl Cursor {
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
         // Earlier releases pass over these, and write none.
         let lineages = Vec::from_iter(self.pieces.values().map(|piece| piece.lineage));
-        let has_lineages = lineages.iter().any(|&lineage| lineage != Lineage::UNKNOWN);
+        let has_lineages =
+            self.table.is_some() || lineages.iter().any(|&lineage| lineage != Lineage::UNKNOWN);
         if self.index_switches > 0 || has_lineages {
             bytes.extend(self.index_switches.to_be_bytes());
         }
         if has_lineages {
             bytes = postcard::to_extend(&lineages, bytes).expect("they are numbers");
         }
+        bytes.extend(self.table.into_iter().flat_map(TableId::prefix));
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
         bytes
     }
@@ -170,12 +175,13 @@ impl Cursor {
         let tiles =
             pieces.keys().next() == Some(&range.low) && pieces.keys().skip(1).all(|low| range.contains(low));
         let index_switches = rest.first_chunk().copied().map_or(0, u32::from_be_bytes);
-        let lineages: Vec<Lineage> = match rest.get(size_of::<u32>()..) {
-            None | Some([]) => Vec::new(),
-            Some(rest) => postcard::from_bytes(rest).map_err(|_| DamagedCursor)?,
+        let (lineages, rest): (Vec<Lineage>, _) = match rest.get(size_of::<u32>()..) {
+            None | Some([]) => (Vec::new(), &[][..]),
+            Some(rest) => postcard::take_from_bytes(rest).map_err(|_| DamagedCursor)?,
         };
         pieces.values_mut().zip(lineages).for_each(|(piece, lineage)| piece.lineage = lineage);
-        tiles.then_some(Cursor { range, epoch, pieces, index_switches }).ok_or(DamagedCursor)
+        let table = TableId::of(rest);
+        tiles.then_some(Cursor { range, epoch, pieces, index_switches, table }).ok_or(DamagedCursor)
     }
 
     /// Returns the most pieces that decoding these bytes can make. Each takes at least three of them.

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, Key};
-use rightlink_wire::{ChangePage, Changes, Receipt, Seen};
+use rightlink_wire::{ChangePage, Changes, RESERVED_START, Receipt, Seen};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::cursor::{Cursor, DamagedCursor};
@@ -190,7 +190,7 @@ impl Poller {
         span.last_depot =
             last_change.as_ref().and_then(|key: &Key| key.first_chunk().copied()).or(span.last_depot);
         self.latest = last_change.or(self.latest.take());
-        let is_last = span.keys.high == self.cursor.range().high;
+        let is_last = span.keys.high == self.cursor.range().high || span.keys.high.is(RESERVED_START);
         let has_latest = self.latest.as_ref().map_or(is_last, |key| span.keys.contains(key));
         span.pace.note(now, page.records.len() + page.replaced.len());
         self.repeat(Span {

@@ -245,8 +245,14 @@ impl<T> Router<T> {
             Purpose::Caller(tag) if op.needs_author() => (self.attribution_of)(tag),
             _ => None,
         };
+        let scope = match &operation.purpose {
+            Purpose::Caller(tag) => (self.scope_of)(tag),
+            _ => None,
+        };
+        let scope = scope.unwrap_or_else(|| rightlink_wire::Scope::implied_by(&op));
         let validity = Validity { attribution, ..Validity::until(deadline) };
-        let request = Request { id: request, group, any_replica, caller, time_left, validity, seen, op };
+        let request =
+            Request { id: request, group, any_replica, caller, time_left, validity, seen, scope, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_wire::{Address, Attribution, Caller, Op, Reading, Seen, SessionId, Stamp};
+use rightlink_wire::{Address, Attribution, Caller, Op, Reading, Scope, Seen, SessionId, Stamp};
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
@@ -66,6 +66,8 @@ pub struct Router<T> {
     caller_of: fn(&T) -> Option<Caller>,
     /// See [`Router::naming_authors`].
     attribution_of: fn(&T) -> Option<Box<Attribution>>,
+    /// See [`Router::scoping`].
+    scope_of: fn(&T) -> Option<Scope>,
     /// See [`Router::presenting`].
     seen_by: fn(&T) -> Option<&Seen>,
 }
@@ -100,6 +102,7 @@ impl<T> Router<T> {
             is_abandoned: |_| false,
             caller_of: |_| None,
             attribution_of: |_| None,
+            scope_of: |_| None,
             seen_by: |_| None,
             clocks: ClockSamples::default(),
             not_after_of: |_| None,
@@ -144,6 +147,11 @@ impl<T> Router<T> {
     /// Asks this of the tag of an operation that [needs an author](Op::needs_author), and says so in each attempt.
     pub fn naming_authors(self, attribution_of: fn(&T) -> Option<Box<Attribution>>) -> Router<T> {
         Router { attribution_of, ..self }
+    }
+
+    /// Asks this of an operation's tag for its scope. Without one, its keys [imply](Scope::implied_by) that.
+    pub fn scoping(self, scope_of: fn(&T) -> Option<Scope>) -> Router<T> {
+        Router { scope_of, ..self }
     }
 
     /// Asks this of an operation's tag, and presents what its caller has seen in each attempt, beside the router's own.

@@ -185,6 +185,9 @@ impl Roster {
         next.ext.receipt = None;
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.
         next.settings.retention = None;
+        if next.format() >= crate::Format::V10 {
+            next.ext.tables.leap(run);
+        }
         next.open_recovery(run);
         Ok(next)
     }

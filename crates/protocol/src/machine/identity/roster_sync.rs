@@ -67,7 +67,7 @@ impl RosterSync {
         if self.wants_confirmation {
             MajorityLease::tick(env);
         }
-        let (renews, clocks) = (env.roster.settings.retention.is_some(), env.clocks());
+        let (renews, clocks) = (env.roster.has_retention(), env.clocks());
         let should_ask =
             is_due && (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster));
         let lease = &mut env.identity.roster_lease;

@@ -44,7 +44,7 @@ fn a_machine_says_that_it_keeps_a_recoverys_roster_only_once_that_is_synced() {
 /// A follower applies only what its disk has synced, so each switch of the index is in the rest of its log.
 #[test]
 fn an_older_copy_tells_entries_from_records_by_the_end_of_its_log() {
-    let mut trio = Trio::new();
+    let mut trio = Trio::in_format(crate::Format::V9, Default::default());
     let [leader, laggard, _] = trio.roles();
     let scan = [&7u32.to_be_bytes()[..], &FIRST_TIME_OF_DAY.0.to_be_bytes(), b"P"].concat();
     for (is_on, key, records) in [(true, scan, 0), (false, vec![0xff; 9], 1)] {

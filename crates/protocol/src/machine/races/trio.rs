@@ -410,6 +410,7 @@ impl Trio {
             time_left,
             seen: Default::default(),
             validity,
+            scope: rightlink_wire::Scope::implied_by(&op),
             op,
         };
         let host = self.host(to);

@@ -1,24 +1,42 @@
 //! Keeping users' operations out of the index's range. To them it is empty, and cannot be written.
 //!
-//! Each group turns the index off in its own time, and takes puts there from then on. So a group speaks only for its own `extent`,
-//! and sends a walk on to the next.
+//! From format 10 on the range is always the index's, and only a walk over all tables meets it. In format 9 each group turns the
+//! index off in its own time, and takes puts there from then on. So there a group speaks only for its own extent, and sends a
+//! walk on to the next.
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Level, Point, Revision};
 use rightlink_wire::{
-    Changes, FailureKind, Keys, Op, Outcome, Page, RESERVED_START, Scan, Summary, Write, is_reserved,
-    ordinary_keys,
+    Changes, Keys, Op, Outcome, Page, RESERVED_START, Scan, Summary, TABLES_START, Write, index_keys,
+    is_reserved, ordinary_keys,
 };
 
+use crate::Format;
 use crate::message::query::{Ask, Query};
 use crate::ops::records::changes::Source;
-use crate::state::Nodes;
+use crate::ops::records::read::Miss;
+use crate::ops::tables::scope::reserved as refusal;
+use crate::state::{GroupState, Nodes};
 
 /// What becomes of a read that reaches into the range.
 pub enum Hidden<T> {
     Answered(Outcome),
     /// It is served as this one, which ends before the range.
     Narrowed(T),
+}
+
+/// Returns the keys that an operation must find empty, if it reaches into them, as far as this group may speak for those.
+#[inline]
+pub fn extent_for(keys: Keys<'_>, state: &GroupState) -> Result<Option<Fences>, Miss> {
+    if keys.end_by(RESERVED_START) {
+        return Ok(None);
+    }
+    if state.ledger.format() >= Format::V10 {
+        return Ok(keys.first().filter(|&first| first < TABLES_START).map(|_| index_keys()));
+    }
+    let extent =
+        || keys.point().and_then(|point| state.nodes.extent(Level::LEAF, point)).ok_or(Miss::Elsewhere);
+    state.ledger.ext.indexed.build.is_on().then(extent).transpose()
 }
 
 fn reaches_in(to: &Option<Bytes>) -> bool {
@@ -109,11 +127,6 @@ fn may_reach_in(keys: Keys<'_>) -> bool {
         Keys::Any => true,
         Keys::None | Keys::Near(_) => false,
     }
-}
-
-fn refusal() -> Outcome {
-    let reason = "keys that begin with eight bytes of 0xff are reserved while the parcel index is on";
-    Outcome::failed(FailureKind::Invalid, reason)
 }
 
 /// Ends a step of a range delete where the range begins. That is done while the index is off too, if it has ever been on, since

@@ -13,7 +13,6 @@ use super::outbox::Outbox;
 use super::progress::Progress;
 use super::vacancy::VacancyCheck;
 use super::{IndexCommand, entry, hide, transfer};
-use crate::Time;
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
@@ -25,6 +24,7 @@ use crate::ops::records::tail::Tail;
 use crate::ops::{Command, Probe, Proposals};
 use crate::roster::{Change, IndexBuild};
 use crate::state::{Debt, DebtId, GroupState, Leaf};
+use crate::{Format, Time};
 
 /// New records gather for this long. A lookup does not wait for that.
 const GATHER: Duration = Duration::from_millis(200);
@@ -102,7 +102,7 @@ impl Indexer {
         self.vacancy.1.handle_errand(id, outcome);
     }
 
-    /// Whether `write` must be kept out of the index's range. Until the group takes the range, it may hold users' records, which
+    /// Whether `write` must be kept out of the index's range in format 9. Until the group takes the range, it may hold users' records, which
     /// they can still delete.
     #[inline]
     pub fn hides_range_from(
@@ -115,7 +115,9 @@ impl Indexer {
         let may_put = || write.value().is_some() || matches!(write, Write::Fill(_));
         state.ledger.ext.indexed.build.is_on()
             || self.is_switching(proposals)
-            || ((env.roster.parcel_index().is_on() || state.ledger.ext.indexed.build.ext.is_reserved)
+            || ((env.roster.parcel_index().is_on()
+                || state.ledger.ext.indexed.build.ext.is_reserved
+                || env.directory_format() >= Format::V10)
                 && may_put())
     }
 
@@ -145,7 +147,8 @@ impl Indexer {
         if wanted.is_on() && proposals.pending_commands().any(brings_leaves) {
             return;
         }
-        if wanted.is_on() && !self.build.is_on() {
+        // From format 10 on, users have no keys there.
+        if wanted.is_on() && !self.build.is_on() && state.ledger.format() < Format::V10 {
             let is_in_range = |query: &Query| matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if hide::is_for_range(write));
             let is_writing = waiting.any(is_in_range) || proposals.pending().any(is_in_range);
             self.is_closed |= self.build.ext.is_reserved && !is_writing;

@@ -156,7 +156,7 @@ pub fn take_over(arrival: &Arrival<'_>, state: &mut GroupState) {
 
 /// Returns the reservation for `build`, if the group has yet to make it.
 pub(super) fn due_reservation(build: IndexBuild, ledger: &GroupMeta) -> Option<IndexBuild> {
-    build.reservation().filter(|&it| ledger.format() >= Format::V9 && it > ledger.ext.indexed.build)
+    build.reservation().filter(|&it| ledger.format() == Format::V9 && it > ledger.ext.indexed.build)
 }
 
 /// Turns the index off in this group, which is about to have users' records in its range.

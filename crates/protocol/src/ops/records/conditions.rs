@@ -140,7 +140,7 @@ impl ConditionalWrites {
                 let Some((leaf, records)) = read.filter(|(leaf, _)| !leaf.leaving) else {
                     return Finding::Elsewhere(position);
                 };
-                let retention = env.roster.settings.retention.as_ref();
+                let retention = env.roster.retention_of(write.key());
                 let holds = match (records, fill) {
                     (Err(_), _) => planted!(ColdLeafIsEmpty).then(|| condition.holds(None, None)),
                     (Ok((fences, records)), Some(fill)) => {

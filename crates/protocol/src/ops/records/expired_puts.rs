@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rightlink_wire::words::EXPIRED;
-use rightlink_wire::{FailureKind, Op, Reason, SessionId, WriteId};
+use rightlink_wire::{FailureKind, Op, Reason, SessionId, Write, WriteId};
 
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Query};
@@ -23,14 +23,17 @@ pub struct OldPut<'a> {
 impl<'a> OldPut<'a> {
     #[inline]
     pub fn of(query: &'a Query, env: &'a Env) -> Option<OldPut<'a>> {
-        let retention = env.roster.settings.retention.as_ref()?;
         let Ask::Op(Op::Write { id: Some(id), write }) = &query.ask else { return None };
-        let (key, horizon) = (write.key(), env.time_of_day.earlier_by(retention.span));
-        (write.value().is_some() && retention.has_expired(key, horizon)).then_some(OldPut {
-            id,
-            key,
-            retention,
-        })
+        let retention = env.roster.retention_of(write.key())?;
+        let horizon = env.time_of_day.earlier_by(retention.span);
+        let has_expired = |key: &&[u8]| retention.has_expired(key, horizon);
+        let key = match write {
+            Write::Atomic(atomic) => {
+                atomic.steps().filter(|step| step.value().is_some()).map(|step| step.key).find(has_expired)
+            }
+            _ => write.value().map(|_| &write.key()[..]).filter(has_expired),
+        };
+        Some(OldPut { id, key: key?, retention })
     }
 
     fn name(&self) -> (SessionId, u64) {
@@ -67,7 +70,8 @@ impl ExpiredPuts {
         }
         (!self.under_way.contains(&put.name())).then(|| {
             let span = put.retention.span_text();
-            let reason = format!("{EXPIRED}: its time is older than its depot's retention of {span}. Check the clock that dated it");
+            let owner = if put.retention.ext.table.is_some() { "table" } else { "depot" };
+            let reason = format!("{EXPIRED}: its time is older than its {owner}'s retention of {span}. Check the clock that dated it");
             Answer::failed(FailureKind::Invalid, Reason::Expired.saying(reason))
         })
     }

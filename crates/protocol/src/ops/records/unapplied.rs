@@ -33,7 +33,7 @@ impl Unapplied {
         for (at, command) in proposals.pending_commands_from(self.noted_until) {
             match command {
                 Command::Logged(write) => self.note_effect(&write.effect, at),
-                Command::Expire(Expiry::Range(keys)) => self.freed.mark(keys, at),
+                Command::Expire(Expiry::Range(keys)) | Command::Purge(keys) => self.freed.mark(keys, at),
                 Command::Expire(Expiry::Keys(keys)) => {
                     keys.iter().for_each(|key| self.freed.mark(only(key), at))
                 }

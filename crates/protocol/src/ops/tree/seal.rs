@@ -301,7 +301,7 @@ fn share(node: &Node, env: &Env) -> f32 {
 }
 
 fn is_about_to_expire(node: &Node, env: &Env) -> bool {
-    env.roster.settings.retention.as_ref().is_some_and(|retention| {
+    env.roster.retention_of(&node.fences().low).is_some_and(|retention| {
         let horizon = env.time_of_day.earlier_by(retention.span - ABOUT_TO_EXPIRE.min(retention.span / 4));
         let expired = retention.expired_range_from(&node.fences().low, horizon);
         expired.is_some_and(|expired| expired.overlaps(node.fences()))

@@ -4,14 +4,15 @@
 //! gate stops, so it may be refused.
 
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Access, FailureKind, Reason, Write};
+use rightlink_wire::{Access, FailureKind, RESERVED_START, Reason, Write, is_reserved};
 
 use super::Leader;
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::query::{Answer, Query};
+use crate::message::query::{Answer, Ask, Query};
 use crate::ops::index::hide;
 use crate::ops::records::expired_puts::OldPut;
+use crate::ops::tables;
 use crate::persist::Unread;
 use crate::replica::Core;
 use crate::replica::identity::foreign_receipts::Verdict;
@@ -88,10 +89,38 @@ impl Leader {
         Ok(())
     }
 
-    /// Does a write stay out of the parcel index's range? One that begins before it is cut short.
+    /// Is a write for the default table, or else for one that exists?
     #[inline]
     fn reserved_keys(&self, query: &mut Query, core: &Core, env: &Env) -> Passage {
+        if query.ask.write().is_none_or(|write| write.declaration().keys.end_by(RESERVED_START)) {
+            return Ok(());
+        }
+        if core.state.ledger.format() < Format::V10 {
+            return self.reserved_keys_in_format_9(query, core, env);
+        }
+        // The machine that took a range delete may not have known the format.
+        if let Ask::Op(op) = &mut query.ask
+            && op.deletes_range()
+            && op.key().is_some_and(|from| !is_reserved(from))
+        {
+            op.end_by(RESERVED_START);
+            return Ok(());
+        }
+        let refusal = query.ask.write().and_then(|write| tables::refusal(write, env.roster.tables()));
+        refusal.map_or(Ok(()), |outcome| Err(Stop::Answer(Answer::Done { outcome, found: None })))
+    }
+
+    /// Does a write stay out of the parcel index's range? One that begins before it is cut short.
+    #[cold]
+    fn reserved_keys_in_format_9(&self, query: &mut Query, core: &Core, env: &Env) -> Passage {
         let Some(write) = query.ask.write() else { return Ok(()) };
+        // `upgrade finalize` reserves an id there, to see the end of the puts that were taken before the directory was sealed.
+        let is_in_range = |query: &Query| query.ask.write().is_some_and(hide::is_for_range);
+        let awaits_puts =
+            matches!(write, Write::Reserve { .. }) && self.conditional_writes.waiting().any(is_in_range);
+        if awaits_puts || env.format() >= Format::V10 {
+            return Err(Stop::Park);
+        }
         let hides = self.indexer.hides_range_from(write, &core.state, &self.proposals, env);
         if hides && let Some(outcome) = hide::write(write, &core.state.nodes) {
             return Err(Stop::Answer(Answer::Done { outcome, found: None }));

@@ -90,7 +90,7 @@ impl Undecided {
             }
             Command::Expire(Expiry::Keys(keys)) => self.keys.extend(keys),
             Command::Mend(mending) => self.ranges.push(mending.keys),
-            Command::Expire(Expiry::Range(fences)) => self.ranges.push(fences),
+            Command::Expire(Expiry::Range(fences)) | Command::Purge(fences) => self.ranges.push(fences),
             // The receiver may be taking writes to these keys.
             Command::LetGo(run, _) => self.ranges.extend((run.level == Level::LEAF).then_some(run.fences)),
             // These change no record that the group serves now.

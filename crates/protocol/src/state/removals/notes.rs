@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use rightlink_tree::{Fences, High, Key, Revision};
-use rightlink_wire::depot_from;
+use rightlink_wire::series_from;
 use serde::{Deserialize, Serialize};
 
 /// The last revision at which one cause may have removed each key.
@@ -86,7 +86,7 @@ impl Notes {
         let Some(mut excess) = self.bytes().checked_sub(room) else { return };
         let pairs = self.by_low.values().zip(self.by_low.iter().skip(1));
         let mut gaps = Vec::from_iter(pairs.filter_map(|((end, left), (low, (_, right)))| {
-            Some((depot_from(low) - depot_from(end.key()?), *left.max(right), low.clone()))
+            Some((series_from(low) - series_from(end.key()?), *left.max(right), low.clone()))
         }));
         gaps.sort_unstable();
         for (.., low) in gaps {
@@ -143,7 +143,7 @@ fn by_share_of_depot(notes: Vec<(Fences, Revision)>, free_bytes: usize) -> Vec<(
     let (mut shares, mut newer_bytes) = (BTreeMap::new(), 0);
     let mut ranked = Vec::from_iter(notes.into_iter().rev().map(|(keys, revision)| {
         let (share, bytes) =
-            (shares.entry(depot_from(&keys.low)).or_insert(0), bytes_of(&keys.low, &keys.high));
+            (shares.entry(series_from(&keys.low)).or_insert(0), bytes_of(&keys.low, &keys.high));
         newer_bytes += bytes;
         *share += if newer_bytes > free_bytes { bytes } else { 0 };
         (*share, (keys, revision))

@@ -326,7 +326,7 @@ impl Connection {
         // Only a proxy that knows nothing of the right to erase names a range delete's caller. It may have a machine's certificate.
         let is_unchecked_erasure =
             request.op.deletes_range() && request.caller.is_some_and(|caller| caller.number.is_some());
-        let refusal = match pass.admit(&mut request.op) {
+        let refusal = match pass.admit(&mut request.op, &request.scope) {
             Err(denied) => {
                 denied.log(self.source());
                 Outcome::failed(FailureKind::Denied, denied.0)
@@ -405,7 +405,7 @@ impl Connection {
         // The client has to greet again, to learn which cluster the machine has entered.
         self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());
         if let Some(pass) = self.stream.pass() {
-            pass.identity().role.conceal(&mut response);
+            pass.conceal(&mut response);
         }
         let before = self.stream.unsent_bytes();
         if let Some(message) = self.reason_to_drop(&response.outcome) {

@@ -355,6 +355,7 @@ mod tests {
             id: 1,
             group: None,
             any_replica: false,
+            scope: Default::default(),
             caller: None,
             time_left: None,
             seen,

@@ -66,6 +66,7 @@ mod tests {
                 id,
                 group: None,
                 any_replica: true,
+                scope: Default::default(),
                 time_left: None,
                 seen: Default::default(),
                 validity: Default::default(),

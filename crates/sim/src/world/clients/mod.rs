@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_history::{Ending, History, Timing};
+use rightlink_protocol::Format;
 use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Address, FailureKind, Op, Outcome, Receipt, Request, Response, Seen};
+use rightlink_wire::{
+    Address, FailureKind, Keys, Op, Outcome, RESERVED_START, Receipt, Request, Response, Scope, Seen, TableId,
+};
 
 use self::connections::{Connection, Purpose};
 pub use self::connections::{ConnectionNo, News};
@@ -60,12 +63,14 @@ pub struct Clients {
     /// The last that a smart client was given, and what each simple client presents.
     last_receipt: Option<Receipt>,
     presented: BTreeMap<ClientNo, Seen>,
+    /// Whether any operation has been for another table than the default one.
+    uses_tables: bool,
     pub(super) history: History,
 }
 
 enum Client {
     Smart {
-        router: Box<Router<(Ticket, Seen)>>,
+        router: Box<Router<(Ticket, Seen, Scope)>>,
         connections: BTreeMap<ConnectionId, ConnectionNo>,
         wake_at: Time,
     },
@@ -87,6 +92,7 @@ impl Clients {
 struct Pending {
     client: ClientNo,
     op: Op,
+    scope: Scope,
     invoked: Time,
     deadline: Time,
 }
@@ -100,7 +106,8 @@ impl World {
                 let addresses: Vec<Address> =
                     machines.iter().map(|id| self.hosts[id].address.clone()).collect();
                 let router = Router::new(self.rng.u64(..), &addresses);
-                let router = Box::new(router.presenting(|(_, seen): &(Ticket, Seen)| Some(seen)));
+                let router = router.presenting(|(_, seen, _): &(Ticket, Seen, Scope)| Some(seen));
+                let router = Box::new(router.scoping(|(.., scope)| Some(scope.clone())));
                 Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER }
             }
         })
@@ -113,13 +120,32 @@ impl World {
 
     /// Does the same, and has a smart client present `seen` beside its own receipts.
     pub fn submit_presenting(&mut self, client: ClientNo, op: Op, seen: Seen, timeout: Duration) -> Ticket {
+        let implied = Scope::implied_by(&op);
+        self.clients.uses_tables |= implied == Scope::Tree;
+        // Walks then go through all tables, so that the history sees whatever is lost in any.
+        let is_walk = op.is_read() && matches!(op.declaration().keys, Keys::Range { reverse: false, .. });
+        let scope = if is_walk && self.clients.uses_tables { Scope::Tree } else { implied };
+        self.submit_in(client, op, (scope, seen), timeout)
+    }
+
+    /// Does the same for the keys of this scope.
+    pub fn submit_in(
+        &mut self,
+        client: ClientNo,
+        op: Op,
+        (scope, seen): (Scope, Seen),
+        timeout: Duration,
+    ) -> Ticket {
         self.clients.tickets += 1;
         let (ticket, deadline) = (Ticket(self.clients.tickets), self.now + timeout);
         trace!(self, Story, "c{} #{} {}", client.0, ticket.0, Brief(&op));
-        self.clients.pending.insert(ticket, Pending { client, op: op.clone(), invoked: self.now, deadline });
+        self.clients.pending.insert(
+            ticket,
+            Pending { client, op: op.clone(), scope: scope.clone(), invoked: self.now, deadline },
+        );
         match &mut self.clients.clients[client.0 as usize] {
             Client::Smart { router, .. } => {
-                router.submit(self.now, op, deadline, (ticket, seen));
+                router.submit(self.now, op, deadline, (ticket, seen, scope));
                 self.poll_router(client);
             }
             &mut Client::Simple { machine, .. } => {
@@ -189,7 +215,8 @@ impl World {
     }
 
     fn end(&mut self, ticket: Ticket, result: Result<Outcome, Error>, hops: u32, root_restarts: u32) {
-        let Some(Pending { client, op, invoked, deadline }) = self.clients.pending.remove(&ticket) else {
+        let Some(Pending { client, op, scope, invoked, deadline }) = self.clients.pending.remove(&ticket)
+        else {
             return;
         };
         trace!(self, Story, "c{} #{} -> {}", client.0, ticket.0, Brief(&result));
@@ -200,19 +227,36 @@ impl World {
         };
         let timing =
             Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
+        let confined = self.confined(&op, &scope);
+        let meant = confined.as_ref().unwrap_or(&op);
         match (ending, &self.clients.clients[client.0 as usize]) {
             (Ending::Unknown, Client::Smart { .. }) => {
                 // If every machine's clock runs slow, the cluster's falls behind what a client reckons from its last stamp.
                 let lag = (deadline - Time::ZERO).mul_f64(self.setup.clock_error - 1.0);
-                self.clients.history.record_given_up(timing, &op, (deadline + lag).as_micros())
+                self.clients.history.record_given_up(timing, meant, (deadline + lag).as_micros())
             }
-            _ => self.clients.history.record(timing, &op, ending),
+            _ => self.clients.history.record(timing, meant, ending),
         }
         self.coverage.operations += 1;
         self.clients.ended.insert(
             ticket,
             Ended { op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
         );
+    }
+
+    /// Returns what an operation on a range means, if that range leaves its table.
+    fn confined(&self, op: &Op, scope: &Scope) -> Option<Op> {
+        let keys @ Keys::Range { from, .. } = op.declaration().keys else { return None };
+        let end = match scope {
+            Scope::Default => RESERVED_START.max(from).into(),
+            Scope::Table(_) => TableId::of(from)?.end(),
+            Scope::Tree => return None,
+        };
+        (!keys.end_by(&end) && self.roster().format() >= Format::V10).then(|| {
+            let mut op = op.clone();
+            op.end_by(&end);
+            op
+        })
     }
 
     pub(super) fn wake_client(&mut self, client: ClientNo) {
@@ -254,7 +298,7 @@ impl World {
                     None => self.request_of_proxy(client, id, request),
                 },
                 Effect::Close(id) => drop(self.connections_of(client).remove(&id)),
-                Effect::Done((ticket, _), done) => {
+                Effect::Done((ticket, ..), done) => {
                     self.clients.last_receipt = done.receipt.or(self.clients.last_receipt);
                     self.end(ticket, done.result, done.hops, done.root_restarts);
                     self.clients.ended.entry(ticket).and_modify(|ended| ended.receipt = done.receipt);
@@ -314,6 +358,7 @@ impl World {
                         time_left: None,
                         seen: self.clients.presented.get(&pending.client).cloned().unwrap_or_default(),
                         validity: Default::default(),
+                        scope: pending.scope.clone(),
                         op: pending.op.clone(),
                     },
                 );

@@ -91,7 +91,10 @@ impl World {
     pub fn add_client_of(&mut self, proxies: &[ClientNo]) -> ClientNo {
         let addresses: Vec<_> =
             proxies.iter().map(|p| self.clients.proxies.hosts[p].address.clone()).collect();
-        let router = Box::new(Router::new(self.rng.u64(..), &addresses));
+        let router = Box::new(
+            Router::new(self.rng.u64(..), &addresses)
+                .scoping(|(.., scope): &(_, _, rightlink_wire::Scope)| Some(scope.clone())),
+        );
         self.clients.add(Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER })
     }
 

@@ -1,8 +1,8 @@
 //! What a merge does about each key of a page.
 
-use rightlink_protocol::Retention;
 use rightlink_protocol::admin::merge::{MergePage, Rebuilt};
 use rightlink_protocol::recovery::merge::{Later, Ours, Theirs, judge, lost_history_in};
+use rightlink_protocol::roster::Roster;
 use rightlink_tree::{Fences, Point, RangeSet, Record, Records, Revision};
 use rightlink_wire::Lineage;
 
@@ -134,7 +134,7 @@ pub struct Decider<'a> {
     pub word: Option<Choice>,
     /// Every key that the cluster lacks is added, and none is removed.
     pub undeletes: bool,
-    pub retention: Option<&'a Retention>,
+    pub roster: &'a Roster,
 }
 
 impl Decider<'_> {
@@ -165,8 +165,9 @@ impl Decider<'_> {
             };
             let ours = own.and_then(|record| record.value);
             let theirs = theirs.and_then(|it| Some(Stored { key, value: it.value?, revision: it.revision }));
-            let has_expired =
-                || self.retention.is_some_and(|it| it.has_expired(key, now.earlier_by(it.span)));
+            let has_expired = || {
+                self.roster.retention_of(key).is_some_and(|it| it.has_expired(key, now.earlier_by(it.span)))
+            };
             let action =
                 match self.action(key, (state, ours), (theirs, deleted_at), page.rebuilt.as_ref(), source) {
                     // The cluster judges that by its own clocks, and only for a client's write.

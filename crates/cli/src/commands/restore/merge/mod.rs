@@ -26,6 +26,7 @@ pub use self::plan::Plan;
 use super::revisions::Floor;
 use super::{Args, Restore, Tally};
 use crate::archive::layers::divide_records;
+use crate::archive::tables::Tables;
 use crate::archive::{Archive, Listed, Manifest, Origin, PART_BYTES, Part};
 use crate::bulk::{self, Fate};
 use crate::commands::accept_loss::describe_doubt;
@@ -56,7 +57,7 @@ impl<'a> Merge<'a> {
             is_comparable: plan.is_comparable,
             word: if args.merge { args.doubtful } else { Some(Choice::Keep) },
             undeletes: args.undelete || !args.merge,
-            retention: roster.settings.retention.as_ref(),
+            roster,
         };
         Merge { restore, plan, decider, archive, origin }
     }
@@ -99,6 +100,7 @@ impl<'a> Merge<'a> {
                 origin: self.origin,
                 parts: Some(parts),
                 start: None,
+                tables: Tables::of(self.decider.roster),
             })?;
             note(format!(
                 "Replacing or removing {} that a recovery has set back. What the cluster had is saved in {}, as a partial backup.",

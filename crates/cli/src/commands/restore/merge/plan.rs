@@ -9,6 +9,7 @@ use super::pages::ask_owner;
 use crate::archive::Origin;
 use crate::archive::removals::range_set;
 use crate::commands::restore::Restore;
+use crate::commands::restore::tables::Placement;
 use crate::crew::Crew;
 use crate::failure::Result;
 use crate::output::note;
@@ -32,6 +33,7 @@ impl Plan {
     /// and hide those of a later backup.
     pub fn make(
         Restore { keys, parts, crew, .. }: &Restore,
+        placement: &Placement,
         origin: Origin,
         roster: &Roster,
         is_merge: bool,
@@ -55,7 +57,11 @@ impl Plan {
             Vec::from_iter(at_risk.overlapping(part).filter_map(|range| range.intersect(part)))
         };
         Ok(Plan {
-            pieces: parts.iter().flat_map(|part| within(&part.fences)).collect(),
+            pieces: parts
+                .iter()
+                .filter(|part| placement.keeps(&part.fences))
+                .flat_map(|part| within(&part.fences))
+                .collect(),
             at_risk,
             asks_groups: rebuilt.is_some(),
             is_comparable,

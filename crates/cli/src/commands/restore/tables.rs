@@ -1,0 +1,309 @@
+//! Which of the cluster's tables takes which of the backup's records. Tables go by name, and may have other numbers here.
+
+use std::collections::BTreeSet;
+
+use rightlink_client::{Client, Selection};
+use rightlink_protocol::admin::Setting;
+use rightlink_protocol::roster::{Catalogue, Roster, Table, TableChange};
+use rightlink_protocol::{Depots, Format};
+use rightlink_tree::{Fences, Key};
+use rightlink_wire::{
+    RESERVED_START, TABLE_PREFIX_BYTES, TableId, TableKind, is_reserved, ordinary_keys, reserved_keys,
+    rows_with,
+};
+
+use crate::archive::view::View;
+use crate::archive::{Entry, Part};
+use crate::commands::set::{self, retention};
+use crate::commands::upgrade::reserved::name_keys;
+use crate::failure::{Exit, Result};
+use crate::output::{count, note};
+use crate::target::Target;
+
+/// Where the records of a backup belong in a cluster.
+pub struct Placement<'a> {
+    /// The backup's, unless it is of an earlier format.
+    saved: Option<Catalogue>,
+    /// The cluster's, likewise.
+    own: Option<Catalogue>,
+    /// The table for the backup's reserved keys that are of no table. They keep all their bytes there.
+    for_strays: Option<&'a str>,
+}
+
+/// What some keys of the backup are.
+enum Source<'a> {
+    /// They are the same keys in the cluster.
+    Default,
+    Table(&'a Table),
+    Dropped,
+    Stray,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(saved: Option<Catalogue>, roster: &Roster, for_strays: Option<&'a str>) -> Placement<'a> {
+        Placement {
+            saved,
+            own: (roster.format() >= Format::V10).then(|| roster.tables().clone()),
+            for_strays,
+        }
+    }
+
+    /// Returns the keys at which a range must be cut, so that each piece has one place.
+    pub fn cuts(&self) -> BTreeSet<Key> {
+        let listed = self.saved.iter().flat_map(Catalogue::iter).map(|table| table.id.keys());
+        let dropped = self.saved.iter().flat_map(|saved| Vec::from_iter(saved.dropped_keys().iter()));
+        let ranges = listed.chain(dropped).chain([reserved_keys()]);
+        ranges.flat_map(|keys| Vec::from_iter(keys.bounds().cloned())).collect()
+    }
+
+    fn source(&self, keys: &Fences) -> Source<'_> {
+        match (&self.saved, TableId::of(&keys.low)) {
+            _ if !is_reserved(&keys.low) => Source::Default,
+            (None, _) if self.own.is_none() => Source::Default,
+            (Some(saved), Some(id)) if saved.has_dropped(id) => Source::Dropped,
+            (Some(saved), Some(id)) => saved.get(id).map_or(Source::Stray, Source::Table),
+            _ => Source::Stray,
+        }
+    }
+
+    /// Returns how many of the keys' first bytes go, and the table whose prefix replaces them, if the cluster has that table.
+    fn destination(&self, keys: &Fences) -> Option<(usize, Option<TableId>)> {
+        let id = |name: &str| Some(self.own.as_ref()?.named(name)?.id);
+        match self.source(keys) {
+            Source::Default => Some((0, None)),
+            Source::Table(table) => Some((TABLE_PREFIX_BYTES, Some(id(&table.name)?))),
+            Source::Stray => Some((0, Some(id(self.for_strays?)?))),
+            Source::Dropped => None,
+        }
+    }
+
+    /// Returns the cluster's keys for one piece of the backup's.
+    pub fn place(&self, keys: &Fences) -> Option<Fences> {
+        Some(match (self.source(keys), self.destination(keys)?) {
+            (_, (_, None)) => keys.clone(),
+            (Source::Table(table), (_, Some(id))) => id.in_tree(&table.id.own_part(keys)?),
+            (_, (_, Some(id))) => id.in_tree(keys),
+        })
+    }
+
+    /// Whether the piece has the same keys in the cluster.
+    pub fn keeps(&self, keys: &Fences) -> bool {
+        self.place(keys).as_ref() == Some(keys)
+    }
+
+    /// Reads a piece that has a place, with the cluster's keys.
+    pub fn read(&self, view: &View, keys: &Fences) -> Result<Part> {
+        let (part, fences) = (view.read(keys)?, self.place(keys).expect("it has a place"));
+        let Some((dropped, Some(id))) = self.destination(keys).filter(|_| fences != *keys) else {
+            return Ok(part);
+        };
+        // A page may reach beyond the part's fences.
+        let mut rows = rightlink_tree::RowsBuilder::default();
+        part.records().for_each(|(key, value)| rows.push(key, value));
+        Ok(Part {
+            fences,
+            pages: vec![rows_with(&rows.finish(), dropped, &id.prefix())],
+            revisions: Vec::new(),
+            ..part
+        })
+    }
+
+    /// Returns the pieces whose records are to be restored. It fails if some have nowhere to go.
+    pub fn choose(&self, mut parts: Vec<Entry>, view: &View) -> Result<Vec<Entry>> {
+        parts.retain(|part| match self.source(&part.fences) {
+            Source::Default | Source::Table(_) => true,
+            Source::Dropped => false,
+            Source::Stray => part.records > 0,
+        });
+        let strays =
+            Vec::from_iter(parts.iter().filter(|part| matches!(self.source(&part.fences), Source::Stray)));
+        if let Some(first) = strays.first() {
+            let keys = Vec::from_iter(view.read(&first.fences)?.records().map(|(key, _)| key.to_vec()));
+            let longest = strays.iter().try_fold(0, |longest, part| {
+                view.read(&part.fences)
+                    .map(|part| part.records().map(|(key, _)| key.len()).fold(longest, usize::max))
+            })?;
+            let remedy = match self.for_strays {
+                None => "Add `--reserved-into NAME`, which puts them into that table with the same keys.",
+                Some(_) if longest > rightlink_client::MAX_TABLE_KEY_BYTES => {
+                    "Some are too long for a table. Restore with the release that made the backup, and give them other keys there."
+                }
+                Some(_) => return Ok(parts),
+            };
+            return Err(Exit::BadInput.because(format!(
+                "the keys that begin with eight bytes of 0xff are reserved for tables, and the backup has {} there that no table of \
+                 its own explains:{}\n{remedy}",
+                count(strays.iter().map(|part| part.records).sum::<u64>(), "record"),
+                name_keys(&keys)
+            )));
+        }
+        Ok(parts)
+    }
+
+    /// Returns the name and the kind of each table that these keys and pieces need.
+    fn needed(&self, keys: &Fences, parts: &[Entry]) -> Vec<(&str, TableKind)> {
+        let has_strays = parts.iter().any(|part| matches!(self.source(&part.fences), Source::Stray));
+        let tables = self.tables_among(keys).into_iter().map(|table| (&table.name[..], table.id.kind()));
+        tables
+            .chain(self.for_strays.filter(|_| has_strays).map(|name| (name, TableKind::default())))
+            .collect()
+    }
+
+    /// Returns the backup's tables that have some of these keys, oldest first.
+    fn tables_among(&self, keys: &Fences) -> Vec<&Table> {
+        let mut tables = Vec::from_iter(
+            self.saved.iter().flat_map(Catalogue::iter).filter(|it| it.id.keys().overlaps(keys)),
+        );
+        tables.sort_by_key(|table| table.id.number());
+        tables
+    }
+
+    /// Returns the tables that the cluster lacks. It fails if it cannot have them, or has one of another kind.
+    pub fn lacking(&self, keys: &Fences, parts: &[Entry]) -> Result<Vec<(String, TableKind)>> {
+        let mut lacking = Vec::new();
+        for (name, kind) in self.needed(keys, parts) {
+            let problem = match self.own.as_ref().map(|own| own.named(name)) {
+                Some(Some(own)) if own.id.kind() == kind => continue,
+                Some(None) if lacking.iter().all(|(other, _)| other != name) => {
+                    lacking.push((name.to_owned(), kind));
+                    continue;
+                }
+                Some(_) => format!(
+                    "the table `{name}` is of another kind in the cluster than in the backup. Drop it first."
+                ),
+                None => format!(
+                    "the backup has the table `{name}`, which needs format 10. Run `rightlink upgrade finalize`."
+                ),
+            };
+            return Err(Exit::BadInput.because(problem));
+        }
+        Ok(lacking)
+    }
+
+    /// Makes the tables that the cluster lacks, and returns their names.
+    pub async fn create(&mut self, keys: &Fences, parts: &[Entry], target: &Target) -> Result<Vec<String>> {
+        let lacking = self.lacking(keys, parts)?;
+        for (name, TableKind { is_timed, is_atomic }) in lacking.clone() {
+            let change = TableChange::Create { is_timed, is_atomic, retention: None };
+            let made = set::change(target, Setting::Table(name.clone(), change)).await;
+            let tables = target.fleet()?.newest_roster().await?.tables().clone();
+            // Another share may have made it.
+            if tables.named(&name).is_none() {
+                let advice = format!(
+                    "Have an admin who reaches the machines create the table `{name}`, and run this again."
+                );
+                return Err(made
+                    .err()
+                    .unwrap_or(Exit::Refused.because("a table is not listed yet."))
+                    .and(&advice));
+            }
+            self.own = Some(tables);
+            note(format!("Created the table `{name}`."));
+        }
+        self.lacking(keys, parts)?;
+        Ok(lacking.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// Returns the cluster's keys that the backup says nothing of, which are those of its other tables.
+    pub fn unsaved(&self) -> Vec<Fences> {
+        let is_saved = |name: &str| {
+            self.for_strays == Some(name) || self.saved.as_ref().is_some_and(|it| it.named(name).is_some())
+        };
+        self.own
+            .iter()
+            .flat_map(Catalogue::iter)
+            .filter(|own| !is_saved(&own.name))
+            .map(|own| own.id.keys())
+            .collect()
+    }
+
+    /// Returns a key of the cluster as a person knows it.
+    pub fn show(&self, key: &[u8]) -> String {
+        let table = TableId::of(key).and_then(|id| self.own.as_ref()?.get(id));
+        table.map_or_else(
+            || rightlink_client::ScanKey::show_key(key),
+            |table| {
+                let notation = crate::notation::Notation {
+                    hex: false,
+                    form: crate::notation::KeyForm::of(Some(&table.into())),
+                };
+                format!("{} of the table `{}`", notation.show_key(&key[TABLE_PREFIX_BYTES..]), table.name)
+            },
+        )
+    }
+
+    /// Gives the chosen tables among these keys the retentions that they had. That removes records for good, so it is left to the
+    /// operator if it would remove some at once, or if other shares may still be writing.
+    pub async fn restore_retentions(
+        &self,
+        keys: &Fences,
+        is_chosen: impl Fn(&str) -> bool,
+        is_shared: bool,
+        target: &Target,
+    ) -> Result {
+        for Table { name, retention: saved, .. } in self.tables_among(keys) {
+            let own = self.own.as_ref().and_then(|own| own.named(name)).filter(|own| own.retention.is_none());
+            let Some((saved, own)) = saved.as_ref().zip(own).filter(|_| is_chosen(name)) else { continue };
+            let span = saved.span_text();
+            let set = async {
+                let (mut retention, ..) =
+                    retention::anchored(target, (saved.span, span.clone()), Depots::all()).await?;
+                let horizon = retention.horizon(retention.anchor).expect("a reading agrees with itself");
+                if is_shared
+                    || has_scans_before(horizon.0, &target.client().await?.with_table(Some(own.into())))
+                        .await?
+                {
+                    return Result::Ok(false);
+                }
+                retention.ext.table = Some(own.id);
+                set::change(
+                    target,
+                    Setting::Table(name.clone(), TableChange::Retain(own.id, Some(retention))),
+                )
+                .await?;
+                Ok(true)
+            };
+            if !set.await.unwrap_or(false) {
+                note(format!(
+                    "The table `{name}` had a retention of {span}, which may remove restored records. It stays off until you run \
+                     `rightlink table set {name} --retention {span}`."
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn has_scans_before(micros: u64, client: &Client) -> Result<bool> {
+    let mut export = client.export(Selection { until: Some(micros), ..Selection::default() });
+    Ok(export.next_page().await.map_err(|stopped| stopped.error)?.is_some())
+}
+
+/// Returns the keys of the backup that `--table`, `--from` and `--to` name, given how to read the bounds for a table.
+pub fn selected(
+    table: Option<&str>,
+    saved: Option<&Catalogue>,
+    bounds: impl FnOnce(Option<&Table>) -> Result<Option<Fences>>,
+) -> Result<Fences> {
+    let Some(name) = table.filter(|&name| name != rightlink_wire::DEFAULT_TABLE) else {
+        let has_tables = saved.is_some_and(|saved| saved.iter().next().is_some());
+        return Ok(match (bounds(None)?, table) {
+            (None, None) => Fences::all(),
+            // A recovery gives its ranges with the keys of the tree, which may reach into tables.
+            (Some(keys), None) if !has_tables || keys.bounds().any(|bound| bound[..] > *RESERVED_START) => {
+                keys
+            }
+            (keys, _) => {
+                if table.is_none() && keys.as_ref().is_some_and(|keys| keys.high.key().is_none()) {
+                    note("--from names keys of the default table. The backup's other tables are left out.");
+                }
+                keys.unwrap_or_else(Fences::all)
+                    .intersect(&ordinary_keys())
+                    .unwrap_or_else(|| Fences::new(&[], Some(&[])))
+            }
+        });
+    };
+    let missing = || Exit::BadInput.because(format!("the backup has no table `{name}` at that point."));
+    let table = saved.and_then(|saved| saved.named(name)).ok_or_else(missing)?;
+    Ok(table.id.in_tree(&bounds(Some(table))?.unwrap_or_else(Fences::all)))
+}

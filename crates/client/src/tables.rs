@@ -1,0 +1,169 @@
+//! Tables. A client of one has its users' keys, and this is the only place where those become the tree's and back.
+
+use std::sync::Arc;
+
+use rightlink_core::admin::{AdminReply, AdminRequest};
+use rightlink_tree::{Fences, MAX_KEY_BYTES};
+use rightlink_wire::{
+    DEFAULT_TABLE, Failure, Keys, Op, Outcome, Scope, TABLE_PREFIX_BYTES, TableId, TableKind,
+};
+
+use crate::client::mismatch;
+use crate::driver::Answer;
+use crate::{Client, Error, ScanKey};
+
+/// The longest key in a table other than the default one.
+pub const MAX_TABLE_KEY_BYTES: usize = MAX_KEY_BYTES - TABLE_PREFIX_BYTES;
+
+/// A table other than the default one. If it is dropped, this never comes to mean a later one of the same name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Table {
+    name: Arc<String>,
+    id: TableId,
+}
+
+impl Table {
+    /// For how long a program that serves others by a table's name may go by what that name has meant.
+    #[doc(hidden)]
+    pub const NAME_LEASE: std::time::Duration = std::time::Duration::from_millis(100);
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn kind(&self) -> TableKind {
+        self.id.kind()
+    }
+
+    #[doc(hidden)]
+    pub fn id(&self) -> TableId {
+        self.id
+    }
+
+    /// Moves the failure's range into its message, as this table's users write it.
+    pub(crate) fn put_range_in_words(&self, failure: &mut Failure) {
+        let show = if self.kind().is_timed { ScanKey::show_range } else { ScanKey::show_range_of_bytes };
+        if let Some(keys) = failure.range.take().and_then(|keys| self.id.own_part(&keys)) {
+            failure.message = format!("{} of the table `{}`: {}", show(&keys), self.name, failure.message);
+        }
+    }
+}
+
+impl From<&rightlink_core::roster::Table> for Table {
+    fn from(listed: &rightlink_core::roster::Table) -> Table {
+        Table { name: listed.name.clone().into(), id: listed.id }
+    }
+}
+
+/// Whose keys a client has.
+#[derive(Clone, Debug, Default)]
+pub(crate) enum KeySpace {
+    #[default]
+    Default,
+    Table(Table),
+    Tree,
+}
+
+impl KeySpace {
+    #[inline]
+    pub fn table(&self) -> Option<&Table> {
+        if let KeySpace::Table(table) = self { Some(table) } else { None }
+    }
+
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        match self {
+            KeySpace::Default => Scope::Default,
+            KeySpace::Table(table) => Scope::Table(table.name.clone()),
+            KeySpace::Tree => Scope::Tree,
+        }
+    }
+
+    /// Gives the operation the keys of the tree.
+    #[inline]
+    pub fn enter(&self, op: &mut Op) -> Result<(), Error> {
+        let Some(table) = self.table() else { return Ok(()) };
+        match op.declaration().keys {
+            Keys::One(key) if key.len() > MAX_TABLE_KEY_BYTES => {
+                let bytes = key.len();
+                Err(Error::invalid(format!(
+                    "the key has {bytes} bytes, and the limit in a table is {MAX_TABLE_KEY_BYTES}"
+                )))
+            }
+            _ if matches!(op, Op::Where(_)) => {
+                Err(Error::invalid("only the default table has a parcel index".into()))
+            }
+            _ => {
+                op.enter(table.id);
+                Ok(())
+            }
+        }
+    }
+
+    /// Returns these keys of its users as those of the tree.
+    pub fn in_tree(&self, keys: Fences) -> Fences {
+        self.table().map(|table| table.id.in_tree(&keys)).unwrap_or(keys)
+    }
+}
+
+impl Answer {
+    /// Gives the answer the keys that the table's users know.
+    pub(crate) fn leave(&mut self, table: TableId) {
+        self.outcome.leave(table);
+        if let Some(route) = &mut self.route {
+            route.fences = table.own_part(&route.fences).unwrap_or_else(|| Fences::new(&[], Some(&[])));
+        }
+    }
+}
+
+impl Client {
+    /// Returns a clone for the table of this name, whose every call is for that table's keys. `default` names the table that a new
+    /// client has. It asks a machine, so keep the clone.
+    ///
+    /// If there is no such table, or once it has been dropped, calls fail with [`Reason::NoSuchTable`](crate::Reason::NoSuchTable).
+    pub async fn table(&self, name: &str) -> Result<Client, Error> {
+        if name == DEFAULT_TABLE {
+            return Ok(self.with_table(None));
+        }
+        let found = self.ask_for_tables(Some(name.into())).await?;
+        Ok(self.with_table(Some(found.first().ok_or_else(|| mismatch(false))?.into())))
+    }
+
+    /// Returns the tables other than the default one.
+    pub async fn tables(&self) -> Result<Vec<Table>, Error> {
+        Ok(self.ask_for_tables(None).await?.iter().map(Table::from).collect())
+    }
+
+    /// Returns a clone for a table that is known already, or for the default one.
+    pub fn with_table(&self, table: Option<Table>) -> Client {
+        let mut client = self.clone();
+        client.space = table.map_or(KeySpace::Default, KeySpace::Table);
+        client
+    }
+
+    /// Returns the table that its calls are for, unless that is the default one.
+    pub fn current_table(&self) -> Option<&Table> {
+        self.space.table()
+    }
+
+    /// Returns a clone that has the keys of all tables as they are stored. It exists for `rightlink backup` and the like.
+    #[doc(hidden)]
+    pub fn with_all_tables(&self) -> Client {
+        let mut client = self.clone();
+        client.space = KeySpace::Tree;
+        client
+    }
+
+    async fn ask_for_tables(
+        &self,
+        name: Option<String>,
+    ) -> Result<Vec<rightlink_core::roster::Table>, Error> {
+        let Outcome::Admin(reply) = self.call(Op::from(&AdminRequest::Tables(name))).await?.outcome else {
+            return Err(mismatch(false));
+        };
+        match rightlink_core::codec::decode(&reply) {
+            Ok(AdminReply::Tables(tables)) => Ok(tables),
+            _ => Err(mismatch(false)),
+        }
+    }
+}
