@@ -15,7 +15,7 @@ that the work began from.
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
-| [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the fixes of lost data leave, each with a next design |
+| [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the first fixes of lost data left, and what became of each |
 | [a-partial-answer-taken-for-a-wrong-one](a-partial-answer-taken-for-a-wrong-one.md) | Why a lookup of 375 pages failed a check once |
 | [declared-operations](declared-operations.md) | Each operation declares itself once, and failures have typed reasons |
 | [layout-and-travel](layout-and-travel.md) | One module for the layout of keys, and one trait for the state that follows a range |

@@ -77,5 +77,5 @@ These options were rejected on paper.
 - Format 9 cannot store a cutoff, so after a recovery there every difference is in doubt.
 - A power cut that loses nothing also begins a lineage, since no disk can tell it from a rollback. A backup that has not been continued since then has all its differences in doubt.
 - A recovery during an import lists the rows of its last batches, and needs `--doubtful keep`.
-- A backup of members that ran on is told from an earlier one by its computer's clock. It also has no trace of a delete, so it cannot dispute a key that a client has put since the recovery. Their remains need no clock, and have the delete.
+- A backup of members that ran on is told from an earlier one by its computer's clock. It also has no trace of a delete, so it cannot dispute a key that a client has put since the recovery. Merging that backup first can also hide the delete from a later merge of their remains, which need no clock and have it.
 - Once a group has dropped notes of deletes from after the recovery, every key that it lacks is in doubt. Those notes have one bound for the whole group.

@@ -1,10 +1,10 @@
 # What is left of lost data and wrong answers
 
-Every numbered bug that lost data or answered wrongly is fixed in format 10, or is in [the fault model](../docs/fault-model.md). Their authors, and those who then tried to break the fixes, also named the cases below. Most were found by reading, and none has a number or a test yet. Each needs to be staged, and then fixed or proved to belong in the fault model.
+Every numbered bug that lost data or answered wrongly is fixed in format 10, or is in [the fault model](../docs/fault-model.md). Their authors, and those who then tried to break the fixes, also named the cases below. Most were found by reading. Each was then staged, and every one of them showed.
 
-## Cases that can give a wrong answer
+## Cases that gave a wrong answer
 
-| Case | Where it is argued | The next design |
+| Case | Where it is argued | What became of it |
 |---|---|---|
 | A recovery from a deposed leader stored a batch whose retry had failed, and listed no doubt | [merges](merges.md#two-histories) | Fixed, after it showed on real processes. Every uncommitted batch waits for the operator |
 | Copies were rolled back, and a backup was of the other history. A merge removed a record that only the survivor had, or passed over the backup's writes | The same | Fixed, after both showed. Revisions are compared only within one lineage, and otherwise each difference is listed |
