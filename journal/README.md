@@ -13,6 +13,7 @@ that the work began from.
 | [revisions](revisions.md) | A counter for each group, and conditions that the leader judges |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
+| [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the first fixes of lost data left, and what became of each |

@@ -61,11 +61,10 @@ The notes are also rationed by depot again in format 9, since `49cb1986` may com
 A backup from format 9 has had no hold, so to refuse it for what expired before its first increment in format 10 would end it for no fault of its own. That increment still names the date before which scans may be stale. The date then stands still.
 A recovery or a fork ends every hold, because it ends every cursor.
 
-## How snapshots and a standby will use it
+## Snapshots and a standby
 
-- **A standby** is fed from a backup, and so needs no hold of its own at the first site. Its readers' snapshots are holds at the second.
-- **A snapshot at revision S** is the hold `{unseen: S + 1, aim: S}` under its own name. The aim is the round that raises every counter to S. Its `--keep` is a shorter `max-hold`, which would be one more field. `Roster::held_from` then tells the store of history what it must keep, as it tells expiry today. Whoever drops a version all the same notes `Cause::Forgotten` with the revision that replaced it, and a read at S is refused where `has_forgotten(keys, S + 1)`.
-- **One thing differs.** A backup needs the records *above* its hold, and lets older ones expire. A snapshot needs the older ones too. It must either leave out the keys that will expire during its life, or be refused where an `Expiry` note is above S. Those notes exist already.
+- **A standby** is fed from a backup, and so needs no hold of its own at the first site.
+- **A snapshot** was meant to be a hold, and [became a pin in each group](snapshots.md#pins-and-not-holds). It keeps expired records as history, so expiry does not wait for it.
 
 ## What it costs
 

@@ -21,8 +21,9 @@ ENDINGS = {
 
 async def make(client: Any, call: str, key: bytes, value: bytes) -> list[bytes]:
     """Returns the values that the call has read."""
-    if call == "scan":
-        rows = client.scan(key, key + b"\0")
+    if call in ("scan", "consistent_export"):
+        end = key + b"\0"
+        rows = client.scan(key, end) if call == "scan" else client.export(rightlink.Selection(key, end), consistent=True)
         return [value for _, value in rows] if isinstance(client, rightlink.Client) else [value async for _, value in rows]
     result = {
         "get": lambda: client.get(key),

@@ -3,7 +3,8 @@
 A client joins with a *driver*, and a line in `DRIVERS`. That is a program which is given the cluster's address and a timeout in
 seconds, and a certificate's directory in RIGHTLINK_TLS if there is one. It keeps one client, reads lines of `CALL KEY VALUE`, and
 answers each with a line that begins with one of the table's endings. After `done` comes the value that a read has found, and after
-any other ending whatever explains it. A `scan` is of that key alone, and a `put_many` has that one record.
+any other ending whatever explains it. A `scan` is of that key alone, and a `put_many` has that one record. A
+`consistent_export` opens a snapshot of the key, reads it there, and releases the snapshot.
 """
 
 import os
@@ -32,7 +33,7 @@ DRIVERS = {
     "asyncio": [sys.executable, HERE / "driver.py", "asyncio"],
 }
 (_, *CALLS), *ROWS = (line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#")
-READS = {"get", "scan"}
+READS = {"get", "scan", "consistent_export"}
 # The timeout of the calls that must run out of time.
 SHORT_S = 4
 # A client doubts a connection that has been idle for less than this, and a leader has missed its followers.

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from copy import copy
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +18,11 @@ class Plain:
         self.channel = channel
         self._metadata = [("rightlink-cluster-id", cluster_id)] if cluster_id else []
         self._deadline = pb.Deadline(not_after=1, run=1)
+
+    def at(self, snapshot: str) -> "Plain":
+        view = copy(self)
+        view._metadata = [*self._metadata, ("rightlink-snapshot", snapshot)]
+        return view
 
     def deadline(self, key: bytes) -> pb.Deadline:
         """Returns one by a stamp for this key. If the key is refused, it goes by the stamp before."""

@@ -80,6 +80,12 @@ impl Role {
 
     /// Gives a put without a condition the one under which an add-only role may make it. So its program needs no change.
     pub(crate) fn restrict(&self, op: &mut Op, addressing: Addressing<'_>) {
+        // A snapshot that has no end takes in every table, and its gaps would show their keys.
+        if let (Op::Snapshots(_), Addressing::Stored(Scope::Default)) = (&*op, addressing)
+            && self.is_kept_from_some_table()
+        {
+            op.end_by(RESERVED_START);
+        }
         if let Op::Write { write, .. } = op
             && self.is_add_only(write, addressing)
             && let Write::Atomic(atomic) = write
@@ -97,6 +103,14 @@ impl Role {
                 condition: Some(Condition::AddsOnly),
                 wants_revision: write.wants_revision(),
             });
+        }
+    }
+
+    fn is_kept_from_some_table(&self) -> bool {
+        match self {
+            Role::Scanner(grant) | Role::Proxy(grant) => grant.depots.is_some(),
+            Role::App(_) => true,
+            Role::Machine | Role::Admin | Role::Reader | Role::Backup => false,
         }
     }
 

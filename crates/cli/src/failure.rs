@@ -56,8 +56,10 @@ pub fn partway(done: usize, error: rightlink_client::Error) -> Failure {
 impl From<rightlink_client::Error> for Failure {
     fn from(error: rightlink_client::Error) -> Failure {
         use rightlink_client::Error;
-        if error.is_expired() {
-            return Exit::Refused.because(format!("refused: {}.\nNothing was changed.", error.reason()));
+        if error.is_expired() || error.is_beyond_snapshot() {
+            let refusal =
+                Exit::Refused.because(format!("refused: {}.\nNothing was changed.", error.reason()));
+            return Failure { why: error.why(), ..refusal };
         }
         let exit = match error {
             Error::Invalid { .. } => Exit::BadInput,

@@ -18,6 +18,7 @@ mod notation;
 mod output;
 mod patience;
 mod progress;
+mod reading_at;
 mod record;
 mod runtime;
 mod selection;

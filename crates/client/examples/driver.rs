@@ -5,7 +5,7 @@ use std::{env, io};
 
 use bytes::Bytes;
 use rightlink_client::{
-    Bulk, Client, Condition, Credentials, Error, FailureKind, Options, ScanKey, ScanRange,
+    Bulk, Client, Condition, Credentials, Error, FailureKind, Options, ScanKey, ScanRange, Selection,
 };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -38,6 +38,15 @@ async fn make(client: &Client, call: &str, key: Bytes, value: Bytes) -> Result<S
             while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
                 found.extend(rows.iter().map(|(_, value)| Bytes::copy_from_slice(value)));
             }
+        }
+        "consistent_export" => {
+            let selection = Selection::between(&key, Some(&[&key[..], &[0]].concat()));
+            let client = client.at_own_snapshot_of(&selection).await?;
+            let mut pages = client.export(selection);
+            while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
+                found.extend(rows.iter().map(|(_, value)| Bytes::copy_from_slice(value)));
+            }
+            client.release_own_snapshot().await;
         }
         "put" => client.put(key, value).await?,
         "put_if_absent" => {

@@ -64,6 +64,11 @@ impl Error {
         matches!(self, Error::Invalid { .. }) && self.why() == Reason::Expired
     }
 
+    /// Whether a snapshot is too old for the keys, or never had them. Asking again will not help.
+    pub fn is_beyond_snapshot(&self) -> bool {
+        matches!(self.why(), Reason::SnapshotTooOld | Reason::SnapshotGap)
+    }
+
     /// Whether the machine that called the keys unavailable may be cut off itself, so that another might serve them.
     pub fn may_be_cut_off(&self) -> bool {
         matches!(self, Error::Refused { reason, .. } if reason.may_be_cut_off)

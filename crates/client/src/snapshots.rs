@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Access, AtSnapshot, Op, OpenSnapshot, Outcome, SnapshotId, SnapshotWish, Snapshots};
+use rightlink_wire::{
+    Access, AtSnapshot, Op, OpenSnapshot, Outcome, RESERVED_START, SnapshotId, SnapshotWish, Snapshots,
+};
 use tokio::sync::oneshot;
 
 use crate::client::mismatch;
-use crate::{Client, Error, Pages, ScanRange};
+use crate::tables::KeySpace;
+use crate::{Client, Error, Pages, ScanRange, Selection};
 
 /// A client's own snapshot is kept for this long, and that is renewed at this interval. So it outlasts a killed process only by minutes.
 const LEASE: Duration = Duration::from_secs(300);
@@ -40,8 +43,16 @@ impl ReadsAt {
     }
 }
 
+impl Selection {
+    /// Returns the least range that has all of its keys, unless it has none.
+    pub fn hull(&self) -> Option<Fences> {
+        self.ranges().into_iter().reduce(|first, last| Fences { high: last.high, ..first })
+    }
+}
+
 impl Client {
-    /// Opens a snapshot of these keys, which is kept for so long unless it is released.
+    /// Opens a snapshot of these keys, which is kept for so long unless it is released. If this client is of the default table and the
+    /// keys have no end, it serves for every other table too, provided that the role may read them all.
     ///
     /// It has every write that was acknowledged before this call, and none that begins after it. Ranges that are down become its
     /// gaps, and the others can be read.
@@ -78,9 +89,11 @@ impl Client {
 
     /// Does as [`Client::at`] with a new snapshot of these keys, which is kept until the clone and all that was made of it are dropped.
     pub async fn at_own_snapshot(&self, keys: &Fences) -> Result<Client, Error> {
-        if keys.is_empty() {
-            return Ok(self.clone());
-        }
+        let table = match self.space {
+            KeySpace::Default => Fences::new(&[], Some(RESERVED_START)),
+            KeySpace::Table(_) | KeySpace::Tree => Fences::all(),
+        };
+        let Some(keys) = &keys.intersect(&table) else { return Ok(self.clone()) };
         let id = self.open_snapshot(keys, LEASE).await?.snapshot.id;
         let ((alive, mut dropped), client, kept) = (oneshot::channel(), self.clone(), keys.clone());
         tokio::spawn(async move {
@@ -95,6 +108,17 @@ impl Client {
             wants_differences: false,
             lease: Some(Arc::new((keys.clone(), alive))),
         }))
+    }
+
+    /// Does as [`Client::at_own_snapshot`], for the [hull](Selection::hull) of a selection.
+    pub async fn at_own_snapshot_of(&self, selection: &Selection) -> Result<Client, Error> {
+        if self.reads_at.is_some() {
+            return Err(Error::invalid(
+                "a read at a snapshot is consistent already, and opens no other".into(),
+            ));
+        }
+        let Some(keys) = selection.hull() else { return Ok(self.clone()) };
+        self.at_own_snapshot(&keys).await
     }
 
     /// Releases the client's [own snapshot](Client::at_own_snapshot) now, if it has one, for a program that is about to exit.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rightlink_client::{
-    ClusterAddress, ClusterId, Condition, Error, Grouping, Revision, ScanRange, Selection,
+    Client, ClusterAddress, ClusterId, Condition, Error, Grouping, Revision, ScanRange, Selection,
 };
 
 use crate::call::{Call, Output};
@@ -17,6 +17,7 @@ use crate::feed::Changes;
 use crate::fork::Own;
 use crate::items::Source;
 use crate::running::{Running, Settings, closed};
+use crate::snapshots::{self, ConsistentExport, Keys};
 
 /// What both Python clients hold.
 #[pyclass(frozen, module = "rightlink._native")]
@@ -24,7 +25,11 @@ pub struct Core {
     settings: Arc<Settings>,
     /// It is locked only by a thread that holds the interpreter's lock, and so never during a fork.
     state: Mutex<State>,
+    /// If this is a view: the core that it is of, and what makes its client out of that one's.
+    origin: Option<(Py<Core>, Narrowing)>,
 }
+
+type Narrowing = Box<dyn Fn(&Client) -> Client + Send + Sync>;
 
 enum State {
     Open(Own<Arc<Running>>),
@@ -58,11 +63,22 @@ impl Core {
     fn running(&self) -> PyResult<Arc<Running>> {
         if let State::Open(own) = &mut *self.state() {
             if own.is_inherited() {
-                *own = Own::new(Arc::new(Running::start(self.settings.clone())?));
+                *own = start(&self.settings, self.origin.as_ref())?;
             }
             return own.get().cloned();
         }
         Err(raise(closed()))
+    }
+
+    /// Returns a view, which shares the connections of `origin` and makes its calls with the client that `narrow` gives.
+    fn narrowed(
+        origin: Py<Core>,
+        narrow: impl Fn(&Client) -> Client + Send + Sync + 'static,
+    ) -> PyResult<Core> {
+        let (settings, origin) =
+            (origin.get().settings.clone(), Some((origin, Box::new(narrow) as Narrowing)));
+        let state = Mutex::new(State::Open(start(&settings, origin.as_ref())?));
+        Ok(Core { settings, state, origin })
     }
 
     fn read<T: Output, F>(&self, read: impl FnOnce(Arc<Running>) -> F) -> PyResult<Call>
@@ -78,6 +94,17 @@ impl Core {
     {
         self.running().map(|running| Call::write(running.clone(), write(running)))
     }
+}
+
+fn start(settings: &Arc<Settings>, origin: Option<&(Py<Core>, Narrowing)>) -> PyResult<Own<Arc<Running>>> {
+    let running = match origin {
+        None => Running::start(settings.clone())?,
+        Some((origin, narrow)) => {
+            let origin = origin.get().running()?;
+            origin.clone().narrowed(narrow(&origin.client))
+        }
+    };
+    Ok(Own::new(Arc::new(running)))
 }
 
 impl State {
@@ -106,8 +133,8 @@ impl Core {
             .unwrap_or(Duration::MAX)
             .min(rightlink_client::MAX_TIMEOUT);
         let settings = Arc::new(Settings { address: address.map_err(PyValueError::new_err)?, timeout, tls });
-        let running = Own::new(Arc::new(Running::start(settings.clone())?));
-        Ok(Core { settings, state: Mutex::new(State::Open(running)) })
+        let state = Mutex::new(State::Open(start(&settings, None)?));
+        Ok(Core { settings, state, origin: None })
     }
 
     #[getter]
@@ -188,7 +215,7 @@ impl Core {
     }
 
     /// Returns the depot, the hour and the count of each bucket.
-    fn count(&self, selected: Selected, by: &str) -> PyResult<Call> {
+    fn count(&self, selected: Selected, by: &str, is_consistent: bool) -> PyResult<Call> {
         let grouping = match by {
             "total" => Grouping::Total,
             "depot" => Grouping::Depot,
@@ -198,8 +225,16 @@ impl Core {
         let selection = selected.into_selection()?;
         self.read(async move |on| {
             let Some(selection) = selection else { return Ok(Vec::new()) };
-            let counts = on.client.count_by(selection, grouping).await?;
-            Ok(counts.into_iter().map(|(bucket, records)| (bucket.depot, bucket.hour, records)).collect())
+            let client = if is_consistent {
+                on.client.at_own_snapshot_of(&selection).await?
+            } else {
+                on.client.clone()
+            };
+            let counts = client.count_by(selection, grouping).await;
+            if is_consistent {
+                client.release_own_snapshot().await;
+            }
+            Ok(counts?.into_iter().map(|(bucket, records)| (bucket.depot, bucket.hour, records)).collect())
         })
     }
 
@@ -214,10 +249,33 @@ impl Core {
         self.running().map(|on| Source::new(on.clone(), Some(on.client.scan(range))))
     }
 
-    fn export(&self, selected: Selected) -> PyResult<Source> {
-        let selection = selected.into_selection()?;
-        self.running()
-            .map(|on| Source::new(on.clone(), selection.map(|selection| on.client.export(selection))))
+    fn export(&self, selected: Selected, is_consistent: bool) -> PyResult<Source> {
+        let (selection, on) = (selected.into_selection()?, self.running()?);
+        Ok(match is_consistent {
+            true => Source::new(
+                on.clone(),
+                selection.map(|selection| ConsistentExport::new(&on.client, selection)),
+            ),
+            false => Source::new(on.clone(), selection.map(|selection| on.client.export(selection))),
+        })
+    }
+
+    fn at(this: Py<Core>, snapshot: &str) -> PyResult<Core> {
+        let id = snapshots::id_of(snapshot)?;
+        Core::narrowed(this, move |client| client.at(id))
+    }
+
+    /// Returns its id, its revision and its gaps.
+    fn open_snapshot(&self, keys: Keys, keep_s: f64) -> PyResult<Call> {
+        let keep = snapshots::span_of(keep_s)?;
+        self.read(async move |on| {
+            Ok(snapshots::described(on.client.open_snapshot(&keys.into(), keep).await?))
+        })
+    }
+
+    fn keep_snapshot(&self, snapshot: &str, keys: Keys, keep_s: f64) -> PyResult<Call> {
+        let (id, keep) = (snapshots::id_of(snapshot)?, snapshots::span_of(keep_s)?);
+        self.read(async move |on| Ok(on.client.keep_snapshot(id, &keys.into(), keep).await?.is_some()))
     }
 
     fn changes(

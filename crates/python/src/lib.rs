@@ -18,6 +18,7 @@ mod fork;
 mod items;
 mod keys;
 mod running;
+mod snapshots;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {

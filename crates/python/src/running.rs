@@ -25,6 +25,8 @@ pub struct Running {
     pub settings: Arc<Settings>,
     is_closed: watch::Sender<bool>,
     runtime: Option<Runtime>,
+    /// If this is a view of another, which then has the runtime.
+    origin: Option<Arc<Running>>,
 }
 
 impl Running {
@@ -43,12 +45,19 @@ impl Running {
         };
         let client = client.map_err(|error| PyValueError::new_err(error.reason().to_owned()))?;
         let (bulk, is_closed) = (Bulk::new(client.clone()), watch::Sender::new(false));
-        Ok(Running { client, bulk, settings, is_closed, runtime: Some(runtime) })
+        Ok(Running { client, bulk, settings, is_closed, runtime: Some(runtime), origin: None })
+    }
+
+    /// Returns a view, whose `client` is a clone of this one's with another table or snapshot.
+    pub fn narrowed(self: Arc<Running>, client: Client) -> Running {
+        let (bulk, settings, is_closed) =
+            (Bulk::new(client.clone()), self.settings.clone(), self.is_closed.clone());
+        Running { client, bulk, settings, is_closed, runtime: None, origin: Some(self) }
     }
 
     /// Lets this thread poll the client's futures.
     pub fn enter(&self) -> Option<EnterGuard<'_>> {
-        self.runtime.as_ref().map(Runtime::enter)
+        self.runtime.as_ref().map(Runtime::enter).or_else(|| self.origin.as_ref()?.enter())
     }
 
     /// Waits until it is clear which cluster is meant.
@@ -67,9 +76,12 @@ impl Running {
         }
     }
 
+    /// A view leaves its origin open.
     pub fn close(&self) {
-        self.is_closed.send_replace(true);
-        self.client.close();
+        if self.origin.is_none() {
+            self.is_closed.send_replace(true);
+            self.client.close();
+        }
     }
 }
 

@@ -20,6 +20,8 @@ from ._errors import (
     OutcomeUnknown,
     Refused,
     RolledBack,
+    SnapshotGap,
+    SnapshotTooOld,
     StaleCursor,
 )
 from ._feed import Feed, KeyRange, Update
@@ -27,6 +29,7 @@ from ._key import Key
 from ._parcels import Whereabouts
 from ._records import Entry, Scan
 from ._selection import Selection
+from ._snapshots import Snapshot
 
 __all__ = [
     "AsyncClient",
@@ -46,6 +49,9 @@ __all__ = [
     "RolledBack",
     "Scan",
     "Selection",
+    "Snapshot",
+    "SnapshotGap",
+    "SnapshotTooOld",
     "StaleCursor",
     "Update",
     "Whereabouts",

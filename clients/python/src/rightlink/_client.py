@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import TypeVar
 
-from . import _feed, _parcels, _records, _selection
+from . import _feed, _parcels, _records, _selection, _snapshots
 from ._handle import Handle
 from ._native import Call
 from ._waiting import Waiter, awaited, blocking
@@ -36,6 +36,10 @@ class Client(Handle):
     count = blocking(_selection.count)
     count_by_depot = blocking(_selection.count_by_depot)
     count_by_hour = blocking(_selection.count_by_hour)
+    open_snapshot = blocking(_snapshots.open_snapshot)
+    keep_snapshot = blocking(_snapshots.keep_snapshot)
+    release_snapshot = blocking(_snapshots.release_snapshot)
+    at = _snapshots.at
     scan = _records.scan
     changes = _feed.changes
     export = _selection.export
@@ -72,6 +76,10 @@ class AsyncClient(Handle):
     count = _selection.count
     count_by_depot = _selection.count_by_depot
     count_by_hour = _selection.count_by_hour
+    open_snapshot = _snapshots.open_snapshot
+    keep_snapshot = _snapshots.keep_snapshot
+    release_snapshot = _snapshots.release_snapshot
+    at = _snapshots.at
     scan = awaited(_records.scan)
     changes = awaited(_feed.changes)
     export = awaited(_selection.export)

@@ -23,6 +23,14 @@ class StaleCursor(Invalid):
     """A feed's cursor is of another cluster, or from before an accepted loss. Discard the copy and begin again."""
 
 
+class SnapshotTooOld(Invalid):
+    """The snapshot has run out or been released, or its history was dropped to make room. Open another."""
+
+
+class SnapshotGap(Invalid):
+    """The snapshot never had these keys, which were down when it was opened or lie outside its range."""
+
+
 class Denied(Refused):
     """The client's certificate does not allow this."""
 

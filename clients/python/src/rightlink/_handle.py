@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -10,6 +11,7 @@ from typing import TypeVar
 from ._native import Call, Core, after_fork_in_child, after_fork_in_parent, before_fork
 
 T = TypeVar("T")
+H = TypeVar("H", bound="Handle")
 
 os.register_at_fork(before=before_fork, after_in_parent=after_fork_in_parent, after_in_child=after_fork_in_child)
 
@@ -34,6 +36,12 @@ class Handle:
     def cluster_id(self) -> str | None:
         """The cluster that this client keeps to. Unless it was given, it is `None` until a machine has answered."""
         return self._core.cluster_id
+
+    def _with_core(self: H, core: Core) -> H:
+        """Returns a view of this client. It works until the client is closed, and closing it leaves the client open."""
+        view = copy.copy(self)
+        view._core = core
+        return view
 
     def _prepare_to_wait(self) -> None:
         """Makes what `_finish` needs."""

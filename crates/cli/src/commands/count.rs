@@ -1,10 +1,11 @@
 //! `rightlink count`
 
 use jiff::Timestamp;
-use rightlink_client::{Bucket, Grouping};
+use rightlink_client::{Bucket, Client, Grouping};
 
 use crate::failure::{Failure, Result};
 use crate::notation::{InTable, Notation};
+use crate::reading_at::AtOrOwn;
 use crate::target::Target;
 use crate::{output, selection};
 
@@ -22,6 +23,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     #[command(flatten)]
+    at: AtOrOwn,
+    #[command(flatten)]
     table: InTable,
     #[command(flatten)]
     notation: Notation,
@@ -34,7 +37,7 @@ enum By {
     Hour,
 }
 
-pub async fn run(target: &Target, Args { selection, by, json, csv, table, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { selection, by, json, csv, at, table, notation }: Args) -> Result {
     let notation = table.enter(target, notation).await?;
     by.map_or(Ok(()), |_| notation.require_times("--by"))?;
     let [depot, _] = notation.form.field_names();
@@ -44,9 +47,11 @@ pub async fn run(target: &Target, Args { selection, by, json, csv, table, notati
         Some(By::Depot) => (Grouping::Depot, &[depot]),
         Some(By::Hour) => (Grouping::Hour, &[depot, "hour"]),
     };
-    let counts = target.client().await?.count_by(selection, grouping).await;
-    let mut counts =
-        counts.map_err(|error| Failure::from(error).and("No count is given, since it would be too low."))?;
+    let count = async |client: &Client, selection| {
+        let counts = client.count_by(selection, grouping).await;
+        counts.map_err(|error| Failure::from(error).and("No count is given, since it would be too low."))
+    };
+    let mut counts = at.read(target, selection, count).await?;
     if by.is_none() {
         counts.entry(Bucket::default()).or_default();
     }

@@ -5,6 +5,7 @@ use std::io::{IsTerminal, stdout};
 use crate::failure::{Exit, Result};
 use crate::notation::{InTable, Notation};
 use crate::output;
+use crate::reading_at::At;
 use crate::record;
 use crate::target::Target;
 
@@ -16,15 +17,17 @@ pub struct Args {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    at: At,
+    #[command(flatten)]
     table: InTable,
     #[command(flatten)]
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, json, table, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { key, json, at, table, notation }: Args) -> Result {
     let notation = table.enter(target, notation).await?;
     let key = notation.key(&key)?;
-    let client = target.client().await?;
+    let client = at.client(target).await?;
     let not_found = || Exit::Negative.because(format!("not found: {}", notation.show_key(&key)));
     if json {
         let entry = client.lookup(key.clone()).await?.ok_or_else(not_found)?;

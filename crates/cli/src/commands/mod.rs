@@ -29,6 +29,7 @@ mod remains;
 mod restore;
 mod scan;
 mod set;
+mod snapshot;
 mod status;
 mod table;
 mod upgrade;
@@ -94,6 +95,12 @@ pub enum Command {
         after_help = "One day of depot 17, by hour:\n  rightlink count --from 17/2027-01-02 --to 17/2027-01-03 --by hour"
     )]
     Count(count::Args),
+    /// Open a snapshot and print its id, for `get`, `scan` and `count` to read at with --snapshot
+    ///
+    /// It has every write that was acknowledged before, and none that begins afterwards. No write waits for it. If a range is
+    /// down, the snapshot lacks it: the id is printed, the range is named, and it exits with 3.
+    #[command(after_help = snapshot::EXAMPLE)]
+    Snapshot(snapshot::Args),
     /// Print a parcel's scans at every depot, oldest first. It needs `set parcel-index on`
     ///
     /// It has every scan that was acknowledged before it began, and none that has been deleted. If that cannot be had within
@@ -209,6 +216,7 @@ impl Command {
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
             Command::Count(args) => block_on(count::run(target, args)),
+            Command::Snapshot(args) => block_on(snapshot::run(target, args)),
             Command::Where(args) => block_on(where_is::run(target, args)),
             Command::Changes(args) => block_on(changes::run(target, args)),
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),

@@ -1,10 +1,11 @@
 //! `rightlink scan`
 
-use rightlink_client::{Rows, ScanError, ScanRange};
+use rightlink_client::{Client, Rows, ScanError, ScanRange, Selection};
 
 use crate::failure::{Failure, Result};
 use crate::notation::{InTable, Notation};
 use crate::output::{self, Reader};
+use crate::reading_at::AtOrOwn;
 use crate::target::Target;
 use crate::{record, selection};
 
@@ -18,6 +19,8 @@ pub struct Args {
     /// Print the same range, greatest key first
     #[arg(long, conflicts_with_all = ["depots", "since", "until"])]
     reverse: bool,
+    #[command(flatten)]
+    at: AtOrOwn,
     #[command(flatten)]
     table: InTable,
     #[command(flatten)]
@@ -36,32 +39,35 @@ pub struct Layout {
     pub notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { selection, limit, reverse, table, mut layout }: Args) -> Result {
+pub async fn run(target: &Target, Args { selection, limit, reverse, at, table, mut layout }: Args) -> Result {
     layout.notation = table.enter(target, layout.notation).await?;
     let selection = selection.read(layout.notation)?;
-    let client = target.client().await?;
     let is_one_range = selection.depots.is_none() && selection.since.is_none() && selection.until.is_none();
-    // Reading ahead would be wasted on a few rows.
-    if reverse || (limit.is_some() && is_one_range) {
-        let (from, to) = (selection.keys.low.into(), selection.keys.high.key().cloned().map(Into::into));
-        let mut pages = client.scan(ScanRange { from, to, reverse, limit });
-        print(async || pages.next_page().await, limit, layout).await
-    } else {
-        let mut export = client.export(selection);
-        print(async || export.next_page().await, limit, layout).await
-    }
+    let scan = async |client: &Client, selection: Selection| {
+        // Reading ahead would be wasted on a few rows.
+        if reverse || (limit.is_some() && is_one_range) {
+            let (from, to) = (selection.keys.low.into(), selection.keys.high.key().cloned().map(Into::into));
+            let mut pages = client.scan(ScanRange { from, to, reverse, limit });
+            print(async || pages.next_page().await, limit, layout, !at.is_own()).await
+        } else {
+            let mut export = client.export(selection);
+            print(async || export.next_page().await, limit, layout, !at.is_own()).await
+        }
+    };
+    at.read(target, selection, scan).await
 }
 
 async fn print(
     mut next_page: impl AsyncFnMut() -> std::result::Result<Option<Rows>, ScanError>,
     mut limit: Option<u64>,
     layout: Layout,
+    can_resume: bool,
 ) -> Result {
     let mut text = layout.header();
     while limit != Some(0) {
         let page = next_page().await.map_err(|mut stopped| {
             stopped.rest.limit = limit;
-            incomplete(stopped, layout.notation)
+            incomplete(stopped, layout.notation, can_resume)
         });
         let Some(rows) = page? else { break };
         let wanted = limit.map_or(rows.len(), |limit| limit.min(rows.len() as u64) as usize);
@@ -94,9 +100,10 @@ impl Layout {
 }
 
 /// Adds the flags that make the same command print exactly what this one has not.
-fn incomplete(ScanError { error, rest }: ScanError, notation: Notation) -> Failure {
+fn incomplete(ScanError { error, rest }: ScanError, notation: Notation, can_resume: bool) -> Failure {
     let limit = rest.limit.map_or(String::new(), |rows| format!("--limit {rows} "));
-    let advice = match rest.cursor().filter(|cursor| !cursor.is_empty()) {
+    let advice = match rest.cursor().filter(|cursor| can_resume && !cursor.is_empty()) {
+        _ if error.is_beyond_snapshot() => "The rest cannot be read at this snapshot.".into(),
         Some(cursor) => {
             let flag = if rest.reverse { "--to" } else { "--from" };
             format!("Resume with {limit}{flag} '{}'.", notation.show_bound(cursor))

@@ -54,6 +54,7 @@ mod repair;
 mod settings;
 mod shards;
 mod slow_links;
+mod snapshots;
 mod split_storm;
 mod stale_seeds;
 mod support;

@@ -12,7 +12,7 @@ use tonic::Request;
 
 use super::operation::Asked;
 use super::proto::{Deadline, Failure, OperationResult};
-use super::receipts;
+use super::{receipts, snapshots};
 use crate::visitor::Visitor;
 
 /// A call holds a place in its lane, so one must not be able to ask for minutes.
@@ -20,6 +20,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The metadata that names the table of all of a call's keys.
 const TABLE: &str = "rightlink-table";
+/// That which names the snapshot at which it reads.
+const SNAPSHOT: &str = "rightlink-snapshot";
 
 pub struct Caller {
     identity: Arc<Identity>,
@@ -52,6 +54,12 @@ impl Caller {
                 caller.client = caller.visitor.tables.open(name, client).await?;
             }
             _ => return Err(Failure::invalid(format!("`{TABLE}` must be given once, as a table's name"))),
+        }
+        let mut ids = metadata.get_all(SNAPSHOT).iter().map(|id| id.to_str().unwrap_or_default());
+        match (ids.next(), ids.next()) {
+            (None, _) => {}
+            (Some(id), None) => caller.client = caller.client.at(snapshots::id_of(id)?),
+            _ => return Err(Failure::invalid(format!("`{SNAPSHOT}` must be given once"))),
         }
         Ok((caller, message))
     }

@@ -16,6 +16,7 @@ mod receipts;
 mod scan;
 mod selection;
 mod service;
+mod snapshots;
 
 use axum::Router;
 use axum::body::Body;

@@ -10,7 +10,7 @@ use tonic::Status;
 use super::caller::Caller;
 use super::proto::count_request::By;
 use super::proto::{self, Count, CountRequest, CountResponse, ExportRequest, ExportResponse, Failure};
-use super::{receipts, scan};
+use super::{receipts, scan, snapshots};
 
 /// What an export reads ahead of its caller.
 const EXPORT_BYTES: usize = 4 << 20;
@@ -21,14 +21,14 @@ const MAX_DEPOT_RUNS: usize = 10_000;
 
 pub type Responses<T> = BoxStream<'static, Result<T, Status>>;
 
-pub fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountResponse>, Failure> {
+pub async fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountResponse>, Failure> {
     let grouping = match By::try_from(request.by) {
         Ok(By::Total) => Grouping::Total,
         Ok(By::Depot) => Grouping::Depot,
         Ok(By::Hour) => Grouping::Hour,
         Err(_) => return Err(Failure::invalid(format!("{} is no value of `by`", request.by))),
     };
-    let (client, selection) = admit(caller, request.selection, COUNT_BYTES)?;
+    let (client, selection) = admit(caller, request.selection, request.consistent, COUNT_BYTES).await?;
     let (client, log) = client.noting_receipts();
     let counter = client.counter(selection, grouping).presenting(receipts::decode(&request.receipts)?);
     let responses = stream::try_unfold(Some((counter, log)), |counter| async move {
@@ -45,8 +45,8 @@ pub fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountRe
     Ok(responses.boxed())
 }
 
-pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<ExportResponse>, Failure> {
-    let (client, selection) = admit(caller, request.selection, EXPORT_BYTES)?;
+pub async fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<ExportResponse>, Failure> {
+    let (client, selection) = admit(caller, request.selection, request.consistent, EXPORT_BYTES).await?;
     let (client, log) = client.noting_receipts();
     let export = client.export(selection).holding_at_most(EXPORT_BYTES);
     let export = export.presenting(receipts::decode(&request.receipts)?);
@@ -65,11 +65,12 @@ pub fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<Expor
 }
 
 /// Checks the caller's right to the selection, and charges it for the bytes that its stream will hold.
-fn admit(
+async fn admit(
     caller: &Caller,
     selection: Option<proto::Selection>,
+    is_consistent: bool,
     bytes: usize,
-) -> Result<(&Client, Selection), Failure> {
+) -> Result<(Client, Selection), Failure> {
     let proto::Selection { start, end, depots, since, until } = selection.unwrap_or_default();
     if depots.split(',').nth(MAX_DEPOT_RUNS).is_some() {
         return Err(Failure::invalid(format!(
@@ -84,7 +85,11 @@ fn admit(
         caller.admit(&mut Op::Scan(Scan::of(keys)))?;
     }
     caller.keep(bytes + size_of_val(&ranges[..]))?;
-    Ok((caller.admit(&mut Op::Ping)?, selection))
+    let client = match selection.hull().filter(|_| is_consistent) {
+        Some(keys) => snapshots::admit(caller, &keys)?.0.at_own_snapshot_of(&selection).await?,
+        None => caller.admit(&mut Op::Ping)?.clone(),
+    };
+    Ok((client, selection))
 }
 
 fn stopped(stopped: ScanError) -> Status {

@@ -7,7 +7,7 @@ use tonic::{Request, Response, Status};
 use super::caller::Caller;
 use super::failure::EARLIER_ATTEMPTS;
 use super::proto::*;
-use super::{batch, changes, operation, parcels, scan, selection};
+use super::{batch, changes, operation, parcels, scan, selection, snapshots};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -71,18 +71,28 @@ impl store_server::Store for Service {
     async fn count(&self, request: Request<CountRequest>) -> Reply<Self::CountStream> {
         let (caller, request) = Caller::of(request).await?;
         let opening = caller.wants_opening.then(|| CountResponse { is_opening: true, ..Default::default() });
-        Ok(Response::new(opened(selection::count(&caller, request)?, opening)))
+        Ok(Response::new(opened(selection::count(&caller, request).await?, opening)))
     }
 
     async fn export(&self, request: Request<ExportRequest>) -> Reply<Self::ExportStream> {
         let (caller, request) = Caller::of(request).await?;
         let opening = caller.wants_opening.then(|| ExportResponse { is_opening: true, ..Default::default() });
-        Ok(Response::new(opened(selection::export(&caller, request)?, opening)))
+        Ok(Response::new(opened(selection::export(&caller, request).await?, opening)))
     }
 
     async fn r#where(&self, request: Request<WhereRequest>) -> Reply<WhereResponse> {
         let (caller, request) = Caller::of(request).await?;
         Ok(Response::new(parcels::find(&caller, request).await?))
+    }
+
+    async fn open_snapshot(&self, request: Request<OpenSnapshotRequest>) -> Reply<OpenSnapshotResponse> {
+        let (caller, request) = Caller::of(request).await?;
+        Ok(Response::new(snapshots::open(&caller, request).await?))
+    }
+
+    async fn keep_snapshot(&self, request: Request<KeepSnapshotRequest>) -> Reply<KeepSnapshotResponse> {
+        let (caller, request) = Caller::of(request).await?;
+        Ok(Response::new(snapshots::keep(&caller, request).await?))
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {

@@ -40,6 +40,8 @@ const MOST_REQUESTS: usize = 128;
 /// A group that is still too busy to answer after this long counts as down, so that it keeps nobody from the other keys (Rule 5).
 const PATIENCE: Duration = Duration::from_secs(1);
 const GIVE_UP: Duration = Duration::from_secs(4);
+/// A cluster in which expiry waits for no backup can still keep a snapshot for so long.
+const ALWAYS_ALLOWED: Duration = Duration::from_secs(3600);
 /// How many of the copies' runs are looked through for the groups of a range. With more, all groups are asked.
 const MOST_RUNS: usize = 4096;
 
@@ -85,10 +87,11 @@ impl SnapshotRounds {
             }
             SnapshotWish::List => (PinStep::List, Duration::ZERO),
         };
-        if keep > env.roster.max_hold() {
-            let seconds = env.roster.max_hold().as_secs();
+        let longest = env.roster.max_hold().max(ALWAYS_ALLOWED);
+        if keep > longest {
+            let seconds = longest.as_secs();
             let reason =
-                format!("a snapshot can be kept for at most the setting max-hold, which is {seconds} s");
+                format!("a snapshot can be kept for at most {seconds} s. Raise the setting max-hold");
             return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Invalid, reason));
         }
         let most = MOST_REQUESTS.min(MOST_QUESTIONS.div_ceil(env.roster.groups.len()));

@@ -45,7 +45,7 @@ pub(super) fn draw_always(seed: u64) -> (Plan, Rng) {
     if own.bool() {
         super::plan::draw_segments(&mut plan.setup.limits, &mut own);
     }
-    let has_readers = own.u8(..4) == 0 && !plan.mix.has_bank();
+    let has_readers = own.u8(..4) == 0;
     (Plan { has_snapshots: true, has_tracker: has_readers, has_mirror: has_readers, ..plan }, rng)
 }
 

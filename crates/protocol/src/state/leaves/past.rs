@@ -20,6 +20,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, Records, Revision};
+use rightlink_wire::{index_keys, is_reserved};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -320,6 +321,10 @@ impl Node {
     /// Vouches for the snapshots that see the records as they are, which are about to change. Returns the greatest revision that
     /// is vouched for.
     fn vouch(&mut self, pins: &Pins) -> Option<Revision> {
+        // The parcel index is never read at a snapshot, and its writes fall on cold leaves, which would each be kept whole.
+        if is_reserved(&self.fences().low) && index_keys().encloses(self.fences()) {
+            return None;
+        }
         let (changed, past) = (self.last_change(), &mut self.ext.past);
         if let Some(latest) = pins.latest().filter(|&latest| latest >= changed) {
             past.history_mut().vouchers.push(Voucher { keys: Fences::all(), revisions: changed..=latest });
