@@ -15,6 +15,7 @@ that the work began from.
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
+| [tables](tables.md) | Prefixes after the parcel index, where a range is ended, and rights by name |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the first fixes of lost data left, and what became of each |
 | [a-partial-answer-taken-for-a-wrong-one](a-partial-answer-taken-for-a-wrong-one.md) | Why a lookup of 375 pages failed a check once |

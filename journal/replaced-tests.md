@@ -1111,3 +1111,9 @@ We also ran 62 tests of the Python package of `49cb1986` against the new program
 `a_reader_with_a_hold_is_exact_through_moves_restarts_and_copies_and_expiry_follows_it` failed with "the reader is wrong" after a change had shifted its timing, and so did one of 40 seeds.
 In that seed a range delete had ended at a group's last key and returned a cursor. The test dropped the whole range from what it expected, and the reader rightly kept the next key.
 The test now follows the cursor. Its seeds, faults and demands are the same. It passes with 120 seeds, of which three meet a cursor.
+
+## Format 10 reserves the keys that begin with eight bytes of `0xff`
+
+- Tests in which a user has such a key now run in format 9, where that is possible, with the same demands. They are those of `whole_index.rs`, `an_older_copy_tells_entries…`, the feed over the index's range in `changes.rs`, and the scripts `rule11-unfinished-copy-after-a-switch`, `rule11-unfinished-copy-after-the-index-ended` and `stash-keeps-records-of-the-former-index`.
+- `keys.rs` and `backup.rs` used such keys only as the greatest ones, and now use the greatest that remain. `parcels.rs` no longer puts one. `processes/tables.rs` demands the refusal.
+- The simulator clears and reads back every table. Its reader that stops after one page does not count the empty page beyond the default table.

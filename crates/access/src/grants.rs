@@ -351,6 +351,19 @@ mod tests {
         }
     }
 
+    #[cfg(debug_assertions)]
+    #[test]
+    fn the_last_depot_has_no_table_although_their_keys_begin_alike() {
+        let (role, get) =
+            ("scanner:4294967295".parse::<Role>().unwrap(), Op::Get { key: LOADS.key(b"17").into() });
+        let may = || {
+            [Scope::Tree, Scope::Table("loads".to_owned().into())]
+                .map(|scope| role.permits_at(&get, Addressing::Stored(&scope)).is_ok())
+        };
+        assert_eq!(may(), [false; 2]);
+        assert_eq!(rightlink_core::planted::Bug::LastDepotGrantsTables.plant_during(may), [true; 2]);
+    }
+
     #[test]
     fn only_roles_with_every_key_may_use_all_tables_at_once() {
         let get = Op::Get { key: LOADS.key(b"17").into() };

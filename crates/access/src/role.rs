@@ -187,6 +187,7 @@ impl Role {
                 // The keys of all other tables begin as those of the last depot do.
                 let keys = op.declaration().keys;
                 match addressing {
+                    _ if rightlink_core::planted!(LastDepotGrantsTables) => stays_within(depots, keys)?,
                     Addressing::Stored(Scope::Default) => stays_within(depots, keys)?,
                     Addressing::Stored(Scope::Tree) => {
                         stays_within(depots, keys)?;

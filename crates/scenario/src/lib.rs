@@ -16,6 +16,7 @@ mod requests;
 mod script;
 mod snapshots;
 mod stage;
+mod tables;
 
 use rightlink_sim::Violation;
 pub use script::{Performance, Script};

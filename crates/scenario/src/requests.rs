@@ -189,7 +189,7 @@ impl Stage {
         self.require(&AdminRequest::Set(Setting::ParcelIndex(word == "on")))
     }
 
-    fn require(&mut self, request: &AdminRequest) -> Result<()> {
+    pub fn require(&mut self, request: &AdminRequest) -> Result<()> {
         let result = self.call(Op::from(request))?.result;
         result.map(drop).map_err(|error| Flop::Unmet(format!("{request:?} gave {error:?}")))
     }
@@ -222,7 +222,7 @@ impl Stage {
         self.wait(ticket)
     }
 
-    fn wait(&mut self, ticket: Ticket) -> Result<Ended> {
+    pub fn wait(&mut self, ticket: Ticket) -> Result<Ended> {
         loop {
             if let Some(ended) = self.world.take_ended(ticket) {
                 self.mark.most_hops = self.mark.most_hops.max(ended.hops.into());

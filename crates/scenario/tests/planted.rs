@@ -16,7 +16,9 @@ fn trials() -> Vec<Trial> {
 
 #[cfg(debug_assertions)]
 fn trials() -> Vec<Trial> {
-    let trials = enumset::EnumSet::all().iter().flat_map(|bug| {
+    // The tests of `rightlink-access` plant that one.
+    let bugs = enumset::EnumSet::all() - rightlink_protocol::planted::Bug::LastDepotGrantsTables;
+    let trials = bugs.iter().flat_map(|bug| {
         let survey = Trial::test(format!("survey::{bug:?}"), move || hunt::survey(bug));
         [
             Trial::test(format!("caught::{bug:?}"), move || hunt::is_caught(bug)),
@@ -145,6 +147,11 @@ mod hunt {
             }
             Bug::GapIsRead => "snapshot-with-a-dead-range",
             Bug::UnpinnedKeysAreNoGap => "snapshot-loses-a-group-between-its-rounds",
+            Bug::IndexOffErasesTables => "tables-outlast-the-index",
+            Bug::OpenRangeEntersNextTable | Bug::OpenRangeEntersIndex => "tables-end-their-open-ranges",
+            Bug::BytesTableExpires => "tables-have-their-own-retention",
+            Bug::NumberIsReused | Bug::PurgeLooksOnce => "tables-dropped-under-a-late-put",
+            Bug::LastDepotGrantsTables => unreachable!("the simulator has no roles"),
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
     }

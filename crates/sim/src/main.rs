@@ -51,6 +51,7 @@ enum Kind {
     Fill,
     Index,
     Shard,
+    Table,
 }
 
 impl Args {
@@ -65,6 +66,7 @@ impl Args {
             Some(Kind::Feed) => seed::run_mirrored(seed, detail),
             Some(Kind::Fill) => seed::run_filled(seed, detail),
             Some(Kind::Index) => seed::run_indexed(seed, detail),
+            Some(Kind::Table) => seed::run_tabled(seed, detail),
             Some(Kind::Shard) => seed::run_sharded(seed, detail),
         }
     }

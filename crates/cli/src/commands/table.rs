@@ -168,6 +168,7 @@ fn list(roster: &Roster, json: bool) -> Result {
                 "name": name,
                 "key": key,
                 "atomic": atomic,
+                "prefix_hex": roster.tables().named(name).map(|table| hex::encode(table.id.prefix())),
                 "retention": retention.map(|retention| retention.span_text()),
                 "retention_ms": retention.map(|retention| retention.span.as_millis() as u64),
                 "retention_depots": retention.filter(|it| it.ext.table.is_none()).map(|it| it.depots.to_string()),

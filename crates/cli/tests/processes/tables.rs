@@ -267,7 +267,11 @@ async fn reserved_keys_of_format_9_are_named_by_finalize_and_restore_and_can_be_
     }
     let moved: String = keys.iter().map(|key| format!("{key}\t76\n")).collect();
     assert_eq!(cluster.run("scan --hex --table reserved").succeeds(), moved);
-    assert!(cluster.run(&feed).succeeds().contains("replace\tffffffffffffffff\t\n"));
+    let changes = cluster.run(&feed).succeeds();
+    let replaced = changes.lines().filter_map(|line| line.strip_prefix("replace\t")?.split_once('\t'));
+    let is_replaced =
+        |key: &&str| replaced.clone().any(|(from, to)| from <= *key && (to.is_empty() || *key < to));
+    assert!(keys.iter().all(is_replaced) && !changes.contains("put\tffffffffffffffff"), "{changes}");
     assert_eq!(cluster.run(&feed).succeeds(), "");
 
     let copy = Cluster::up(1, "");

@@ -105,7 +105,8 @@ impl Retention {
     /// Whether the record under this key has expired.
     pub fn has_expired(&self, key: &[u8], horizon: TimeOfDay) -> bool {
         let (table, own) = split_table(key);
-        table == self.ext.table
+        let key = if crate::planted!(BytesTableExpires) { own } else { key };
+        (table == self.ext.table || crate::planted!(BytesTableExpires))
             && Retention::is_dated_before(key, horizon)
             && self.depots.run_around(own).is_some()
     }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Roster, RunId};
 use crate::base::extension::extension;
-use crate::{Format, Retention};
+use crate::{Format, Retention, planted};
 
 /// Every amendment of the roster carries them all.
 const MOST_TABLES: usize = 256;
@@ -134,6 +134,7 @@ impl Catalogue {
             }
             TableChange::Drop(id) => {
                 self.tables.remove(&id);
+                self.last_number -= u32::from(planted!(NumberIsReused) && id.number() == self.last_number);
                 Ok(())
             }
         }

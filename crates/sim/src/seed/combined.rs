@@ -10,10 +10,11 @@ use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
 use rightlink_protocol::roster::{Settings, is_roster_group};
 use rightlink_protocol::{Format, MachineId, Moment, Retention};
 use rightlink_tree::{Fences, GroupId, Level, RowsBuilder};
-use rightlink_wire::{Fill, INDEX_START, Op, Outcome, Scan, Where, Write};
+use rightlink_wire::{Fill, INDEX_START, Op, Outcome, Scan, TableId, Where, Write};
 
+use super::tenants::Tenants;
 use super::{Mirror, Run, pick};
-use crate::world::{ClientKind, ClientNo, Crash, Detail, Fault, Party, Setup, World};
+use crate::world::{ClientKind, ClientNo, Crash, Detail, Fault, Finalizer, Party, Setup, World};
 use crate::{Broken, Violation, catch_panic};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -26,6 +27,15 @@ const ROUNDS: u8 = 3;
 const RESERVED_KEY: Bytes = Bytes::from_static(&[0xff; 9]);
 
 pub fn run_combined(seed: u64, detail: Detail) -> Run {
+    run(seed, detail, false)
+}
+
+/// Adds [tables](Tenants), and the upgrade that they need. The mirror then reads all tables, as a backup does.
+pub fn run_tabled(seed: u64, detail: Detail) -> Run {
+    run(seed, detail, true)
+}
+
+fn run(seed: u64, detail: Detail, has_tables: bool) -> Run {
     let mut rng = Rng::with_seed(seed);
     let (settings, format) = (
         Settings { leaf_records: 4, ..Settings::default() },
@@ -36,7 +46,19 @@ pub fn run_combined(seed: u64, detail: Detail) -> Run {
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let (mirror, written) = (Mirror::default(), BTreeSet::from([RESERVED_KEY]));
-        Story { world: &mut world, rng, client, mirror, written, round: 0, doomed_depot: 1 }.play()
+        let (tenants, finalizer) = (has_tables.then(|| Tenants::new(client)), Finalizer::default());
+        Story {
+            world: &mut world,
+            rng,
+            client,
+            tenants,
+            finalizer,
+            mirror,
+            written,
+            round: 0,
+            doomed_depot: 1,
+        }
+        .play()
     });
     let simulated = Duration::from_micros(world.now().as_micros());
     Run { verdict, coverage: world.coverage().clone(), simulated, trace: world.trace.take() }
@@ -46,6 +68,8 @@ struct Story<'a> {
     world: &'a mut World,
     rng: Rng,
     client: ClientNo,
+    tenants: Option<Tenants>,
+    finalizer: Finalizer,
     mirror: Mirror,
     written: BTreeSet<Bytes>,
     /// Each round has a parcel of its own, which is this byte.
@@ -59,6 +83,9 @@ impl Story<'_> {
         for round in 0..ROUNDS {
             self.round = round;
             self.world.hold(Chore::Balance, 3600 * SECOND);
+            if self.tenants.is_some() && round > 0 {
+                std::mem::take(&mut self.finalizer).finish(self.world)?;
+            }
             self.write_scans()?;
             self.change_things()?;
             for _ in 0..4 {
@@ -135,6 +162,14 @@ impl Story<'_> {
 
     fn change_things(&mut self) -> Result {
         for _ in 0..3 {
+            match &mut self.tenants {
+                Some(_) if self.world.roster().format() < Format::NEWEST => self.finalizer.step(self.world),
+                Some(tenants) => {
+                    tenants.change(self.world, &mut self.rng)?;
+                    self.written.extend(tenants.write(self.doomed_depot, self.round, self.world)?);
+                }
+                None => {}
+            }
             let (roster, key) = (self.world.roster(), RESERVED_KEY);
             match self.rng.u8(..10) {
                 0..4 => {
@@ -149,6 +184,8 @@ impl Story<'_> {
                         u32::from(self.request(&AdminRequest::Set(Setting::Retention(None)))?);
                     self.world.run_for(Retention::LEASE)?;
                 }
+                // `upgrade finalize` would refuse to go on.
+                7 if self.tenants.is_some() && roster.format() < Format::NEWEST => {}
                 7 => {
                     self.write(Write::Put { key, value: self.world.now().as_micros().to_string().into() })?
                 }
@@ -231,6 +268,7 @@ impl Story<'_> {
     /// A record that is there after the lookups was there during them, so their answers must have it.
     fn judge(&mut self) -> Result {
         self.unblock_index()?;
+        self.tenants.as_ref().map_or(Ok(()), |tenants| tenants.judge(self.world))?;
         let (is_indexed, mut found) = (self.world.roster().parcel_index().is_on(), BTreeSet::new());
         if is_indexed {
             for parcel in 0..=self.round {
@@ -243,6 +281,10 @@ impl Story<'_> {
         };
         self.world.scan_all(Scan::of(&Fences::all()), keep)?;
         self.demand_written(stored.iter())?;
+        stored.retain(|key| TableId::of(key).is_none());
+        if let Some(key) = found.iter().find(|key| TableId::of(key).is_some()) {
+            return Err(Broken::History.by(format!("the index has {key:?}, which is of a table")));
+        }
         if let Some(key) = stored.iter().find(|key| is_indexed && !found.contains(*key)) {
             return Err(Broken::History.by(format!("a whole answer lacks {key:?}")));
         }

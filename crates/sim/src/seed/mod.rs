@@ -24,6 +24,7 @@ mod reboots;
 mod shards;
 mod sizes;
 mod snapshots;
+mod tenants;
 mod tracker;
 mod turnover;
 mod upgrade;
@@ -37,7 +38,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::feed::Until;
 
-pub use self::combined::run_combined;
+pub use self::combined::{run_combined, run_tabled};
 use self::contest::Contests;
 use self::flood::Loader;
 pub use self::mirror::{Mirror, Tally, count_all};

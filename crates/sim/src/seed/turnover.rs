@@ -182,7 +182,7 @@ fn demand_shrinking(world: &mut World) -> Result<(), Violation> {
     world.read_back(false).map(drop)
 }
 
-fn insist(
+pub(super) fn insist(
     complaint: &str,
     world: &mut World,
     mut is_done: impl FnMut(&mut World) -> Result<bool, Violation>,

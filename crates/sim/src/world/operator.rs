@@ -64,11 +64,16 @@ impl World {
 
     /// The request that sets a retention for these depots, such as `"1-200"`, from an operator who knows the true time.
     pub fn retention(&self, span: Duration, depots: &str) -> AdminRequest {
+        AdminRequest::Set(Setting::Retention(Some(self.retention_for(span, depots))))
+    }
+
+    /// Returns the setting itself, which a table can have too.
+    pub fn retention_for(&self, span: Duration, depots: &str) -> Retention {
         let elapsed =
             self.running().filter_map(|(_, machine)| machine.status().clock).max().unwrap_or_default();
         let anchor = ClockReading { time_of_day: World::time_of_day(self.now), elapsed };
         let depots = depots.parse().expect("a list of depots");
-        AdminRequest::Set(Setting::Retention(Some(Retention::new(span, depots, anchor))))
+        Retention::new(span, depots, anchor)
     }
 
     /// Returns whether the cluster has the [bank](crate::BANK), and asks for it if an upgrade has made that possible.

@@ -169,6 +169,25 @@ fn the_index_the_feed_and_retention_hold_together_through_stalled_handoffs_drain
     assert_runs_pass("COMBINED_SEEDS", seed::run_combined);
 }
 
+/// The same with `TABLE_SEEDS`.
+#[test]
+fn tables_stay_apart_through_all_of_that_and_an_upgrade() {
+    assert_runs_pass("TABLE_SEEDS", seed::run_tabled);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn tables_with_a_planted_bug_are_caught_by_some_seed() {
+    use rightlink_protocol::planted::Bug::*;
+    for bug in [IndexOffErasesTables, OpenRangeEntersNextTable, BytesTableExpires, NumberIsReused] {
+        let is_caught = |seed| {
+            let verdict = bug.plant_during(|| seed::run_tabled(seed, Detail::Nothing)).verdict;
+            verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)
+        };
+        assert!((0..60).any(is_caught), "{bug:?}");
+    }
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn an_index_with_a_planted_bug_is_caught_by_some_seed() {

@@ -210,7 +210,18 @@ impl WebLine {
         method: &str,
         message: &impl prost::Message,
     ) -> Result<(u8, Vec<u8>), h2::Error> {
-        let (head, mut body) = self.begin(method, message, true).await?.await?.into_parts();
+        WebLine::finish(self.begin(method, message, true).await?).await
+    }
+
+    /// Does the same for a table.
+    pub async fn call_in(&self, table: &str, method: &str, message: &impl prost::Message) -> (u8, Vec<u8>) {
+        let request = http::Request::post(format!("https://machine/rightlink.store.v1.Store/{method}"));
+        let call = self.begin_with(request.header("rightlink-table", table), message, true).await;
+        WebLine::finish(call.unwrap()).await.unwrap()
+    }
+
+    async fn finish(call: ResponseFuture) -> Result<(u8, Vec<u8>), h2::Error> {
+        let (head, mut body) = call.await?.into_parts();
         let mut bytes = Vec::new();
         while let Some(data) = body.data().await.transpose()? {
             body.flow_control().release_capacity(data.len())?;

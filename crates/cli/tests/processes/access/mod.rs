@@ -18,6 +18,7 @@ mod restores;
 mod revocation;
 mod roles;
 mod successors;
+mod tables;
 
 use std::path::PathBuf;
 

@@ -98,7 +98,11 @@ fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
 
 /// Returns the keys that the index takes while it is on, by the group's own format.
 pub fn range(ledger: &GroupMeta) -> Fences {
-    if ledger.format() >= Format::V10 { index_keys() } else { reserved_keys() }
+    if ledger.format() >= Format::V10 && !crate::planted!(IndexOffErasesTables) {
+        index_keys()
+    } else {
+        reserved_keys()
+    }
 }
 
 fn drop_entries(within: &Fences, at: Index, GroupState { nodes, ledger, .. }: &mut GroupState) {

@@ -12,7 +12,7 @@ use crate::ops::records::clear;
 use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::persist::Unread;
 use crate::state::{Cause, GroupState, Leaf, Nodes};
-use crate::{Format, Index, Time};
+use crate::{Format, Index, Time, planted};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// At twenty ticks a second, a group frees up to 80 MB a second.
@@ -44,6 +44,7 @@ impl Purger {
         let now = (env.roster.edition, state.nodes.edited_at());
         if env.now < self.next_look_at
             || now == self.clean
+            || (planted!(PurgeLooksOnce) && now.0 == self.clean.0)
             || state.ledger.format() < Format::V10
             || self.step.is_some_and(|step| !proposals.has_applied(step))
         {

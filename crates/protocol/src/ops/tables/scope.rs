@@ -6,8 +6,8 @@ use rightlink_wire::{
     TABLES_START, TableId, Write, is_reserved,
 };
 
-use crate::Format;
 use crate::roster::Roster;
+use crate::{Format, planted};
 
 /// Ends the operation's range with its table. It returns the answer instead if the operation must go no further.
 #[inline]
@@ -33,6 +33,9 @@ fn confine_to_table(op: &mut Op, name: &str, roster: &Roster) -> Result<(), Outc
         || Outcome::failed(FailureKind::Invalid, "the keys are not of the table that the request names");
     let id = TableId::of(first).ok_or_else(astray)?;
     let (table, end) = (super::listed(id, roster.tables())?, id.end());
+    if planted!(OpenRangeEntersNextTable) {
+        return Ok(());
+    }
     op.end_by(&end);
     if table.name == name && op.declaration().keys.end_by(&end) { Ok(()) } else { Err(astray()) }
 }
@@ -47,6 +50,7 @@ fn confine_to_default(op: &mut Op, roster: &Roster) -> Option<Outcome> {
         Op::Changes(_) if !begins_beyond => return None,
         Op::Changes(request) => Outcome::Changes(Box::new(nothing_beyond(request, roster))),
         Op::Write { write: Write::Fill(_), .. } => Outcome::Kept,
+        _ if planted!(OpenRangeEntersIndex) => return None,
         _ if !begins_beyond => {
             op.end_by(RESERVED_START);
             return (!op.declaration().keys.end_by(RESERVED_START)).then(reserved);

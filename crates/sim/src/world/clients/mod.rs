@@ -3,9 +3,10 @@
 mod connections;
 mod proxies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rightlink_history::{Ending, History, Timing};
 use rightlink_protocol::Format;
 use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
@@ -65,6 +66,9 @@ pub struct Clients {
     presented: BTreeMap<ClientNo, Seen>,
     /// Whether any operation has been for another table than the default one.
     uses_tables: bool,
+    /// The first key of each write to a table, and the tables that may have been dropped.
+    table_keys: BTreeMap<TableId, BTreeSet<Bytes>>,
+    doomed_tables: BTreeSet<TableId>,
     pub(super) history: History,
 }
 
@@ -121,7 +125,6 @@ impl World {
     /// Does the same, and has a smart client present `seen` beside its own receipts.
     pub fn submit_presenting(&mut self, client: ClientNo, op: Op, seen: Seen, timeout: Duration) -> Ticket {
         let implied = Scope::implied_by(&op);
-        self.clients.uses_tables |= implied == Scope::Tree;
         // Walks then go through all tables, so that the history sees whatever is lost in any.
         let is_walk = op.is_read() && matches!(op.declaration().keys, Keys::Range { reverse: false, .. });
         let scope = if is_walk && self.clients.uses_tables { Scope::Tree } else { implied };
@@ -136,6 +139,15 @@ impl World {
         (scope, seen): (Scope, Seen),
         timeout: Duration,
     ) -> Ticket {
+        self.clients.uses_tables |= scope != Scope::Default;
+        if let Op::Write { write, .. } = &op
+            && let Some(table) = TableId::of(write.key())
+        {
+            let keys = self.clients.table_keys.entry(table).or_default();
+            if keys.insert(write.key().clone()) && self.clients.doomed_tables.contains(&table) {
+                self.allow_expiry(write.key(), self.now);
+            }
+        }
         self.clients.tickets += 1;
         let (ticket, deadline) = (Ticket(self.clients.tickets), self.now + timeout);
         trace!(self, Story, "c{} #{} {}", client.0, ticket.0, Brief(&op));
@@ -212,6 +224,15 @@ impl World {
     /// From `due` on, the history accepts that the key's record vanishes, once.
     pub fn allow_expiry(&mut self, key: &[u8], due: Time) {
         self.clients.history.allow_expiry(key, due.as_micros());
+    }
+
+    /// From now on, the history accepts that each record of the table vanishes, once.
+    pub fn allow_purge(&mut self, table: TableId) {
+        if self.clients.doomed_tables.insert(table) {
+            for key in self.clients.table_keys.get(&table).into_iter().flatten() {
+                self.clients.history.allow_expiry(key, self.now.as_micros());
+            }
+        }
     }
 
     fn end(&mut self, ticket: Ticket, result: Result<Outcome, Error>, hops: u32, root_restarts: u32) {
