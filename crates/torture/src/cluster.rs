@@ -36,6 +36,31 @@ pub struct Cluster {
     _ports: PortLease,
 }
 
+/// Runs an operator's commands, on any thread.
+pub struct Commands {
+    binary: PathBuf,
+    tls: PathBuf,
+    cluster: String,
+}
+
+impl Commands {
+    fn run(&self, words: &[&str]) -> Result<Output> {
+        let mut command = Command::new(&self.binary);
+        Ok(command
+            .args(words)
+            .env("RIGHTLINK_TLS", &self.tls)
+            .env("RIGHTLINK_CLUSTER", &self.cluster)
+            .output()?)
+    }
+
+    /// Fails unless the command exits with 0.
+    pub fn require(&self, words: &str) -> Result<()> {
+        let ran = self.run(&Vec::from_iter(words.split(' ')))?;
+        ensure!(ran.status.success(), "`rightlink {words}` failed: {}", String::from_utf8_lossy(&ran.stderr));
+        Ok(())
+    }
+}
+
 impl Cluster {
     pub fn create(
         (nodes, shards): (usize, u16),
@@ -106,9 +131,13 @@ impl Cluster {
     }
 
     pub fn rightlink(&self, words: &[&str]) -> Result<Output> {
-        let mut command = Command::new(&self.binary);
-        command.env("RIGHTLINK_TLS", self.local.admin_dir().unwrap_or_default());
-        Ok(command.args(words).env("RIGHTLINK_CLUSTER", self.named(&self.addresses().join(","))).output()?)
+        self.commands().run(words)
+    }
+
+    pub fn commands(&self) -> Commands {
+        let (tls, cluster) =
+            (self.local.admin_dir().unwrap_or_default(), self.named(&self.addresses().join(",")));
+        Commands { binary: self.binary.clone(), tls, cluster }
     }
 
     pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {

@@ -19,6 +19,7 @@ mod network;
 mod proxies;
 mod recorder;
 mod stopwatch;
+mod tenants;
 mod toll;
 mod turnover;
 mod verdict;
@@ -39,6 +40,7 @@ use crate::network::Network;
 use crate::proxies::Proxies;
 use crate::recorder::Recorder;
 use crate::stopwatch::{Interrupted, Stopwatch};
+use crate::tenants::Tenants;
 
 /// Kills, pauses, cuts off and corrupts the nodes of a local cluster under load, and checks every answer.
 ///
@@ -152,6 +154,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     for proxy in sound_proxy.iter().flat_map(Proxies::addresses) {
         load.add_latecomers(&recorder, &proxy, args.seed)?;
     }
+    let tenants = Tenants::start(cluster, args.duration)?;
     if args.parcel_index {
         let set = cluster.rightlink(&["set", "parcel-index", "on"])?;
         ensure!(set.status.success(), "cannot turn the index on: {}", String::from_utf8_lossy(&set.stderr));
@@ -184,7 +187,10 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     stopwatch.sleep(Duration::ZERO)?;
     match (verdict::check_history(&recorder, args.save_history.as_deref()), survived) {
         (Err(wrong), Err(other)) => Err(anyhow::anyhow!("{wrong:#}\nand also: {other:#}")),
-        (history, survived) => history.and(survived).and_then(|()| verdict::check_tree(cluster)),
+        (history, survived) => history
+            .and(survived)
+            .and_then(|()| tenants.finish(cluster, stopwatch))
+            .and_then(|()| verdict::check_tree(cluster)),
     }
 }
 

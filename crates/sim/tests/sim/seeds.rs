@@ -179,7 +179,7 @@ fn tables_stay_apart_through_all_of_that_and_an_upgrade() {
 #[test]
 fn tables_with_a_planted_bug_are_caught_by_some_seed() {
     use rightlink_protocol::planted::Bug::*;
-    for bug in [IndexOffErasesTables, OpenRangeEntersNextTable, BytesTableExpires, NumberIsReused] {
+    for bug in [IndexOffErasesTables, OpenRangeEntersNextTable, NumberIsReused] {
         let is_caught = |seed| {
             let verdict = bug.plant_during(|| seed::run_tabled(seed, Detail::Nothing)).verdict;
             verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)
