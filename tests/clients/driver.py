@@ -12,6 +12,7 @@ ENDINGS = {
     rightlink.Refused: "refused",
     rightlink.Invalid: "invalid",
     rightlink.Expired: "expired",
+    rightlink.NoSuchTable: "no-table",
     rightlink.Denied: "denied",
     rightlink.ConditionFailed: "condition",
     rightlink.RolledBack: "rolled-back",
@@ -39,6 +40,9 @@ async def make(client: Any, call: str, key: bytes, value: bytes) -> list[bytes]:
 async def main(kind: str, address: str, timeout_s: str) -> None:
     made = rightlink.Client if kind == "blocking" else rightlink.AsyncClient
     client = made(address, timeout=float(timeout_s), tls=os.environ.get("RIGHTLINK_TLS"))
+    if table := os.environ.get("RIGHTLINK_TABLE"):
+        view = client.table(table)
+        client = await view if inspect.isawaitable(view) else view
     for call, key, value in map(str.split, sys.stdin):
         try:
             print("done", *map(bytes.decode, await make(client, call, rightlink.Key.parse(key), value.encode())), flush=True)

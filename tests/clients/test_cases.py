@@ -1,7 +1,7 @@
 """Every client meets every fault of cases.txt with every call, and the records must then agree with what it has said.
 
 A client joins with a *driver*, and a line in `DRIVERS`. That is a program which is given the cluster's address and a timeout in
-seconds, and a certificate's directory in RIGHTLINK_TLS if there is one. It keeps one client, reads lines of `CALL KEY VALUE`, and
+seconds, and any certificate's directory in RIGHTLINK_TLS and table in RIGHTLINK_TABLE. It keeps one client, reads `CALL KEY VALUE`, and
 answers each with a line that begins with one of the table's endings. After `done` comes the value that a read has found, and after
 any other ending whatever explains it. A `scan` is of that key alone, and a `put_many` has that one record. A
 `consistent_export` opens a snapshot of the key, reads it there, and releases the snapshot.
@@ -49,8 +49,9 @@ class Caller:
         # What the key has, unless the call changes that. Whoever else writes it sets `overwritten`.
         self.before, self.overwritten = None if call == "put_if_absent" else b"old", None
 
-    def start(self, stack, address, timeout_s, tls):
+    def start(self, stack, address, timeout_s, tls, table):
         command, env = [*DRIVERS[self.client], address, str(timeout_s)], os.environ | ({"RIGHTLINK_TLS": str(tls)} if tls else {})
+        env |= {} if table == "default" else {"RIGHTLINK_TABLE": table}
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
         stack.enter_context(self._process)
         stack.callback(self._process.kill)
@@ -69,22 +70,26 @@ class Stage:
     """A cluster and its callers. A fault is a generator of this, which yields once while they make their calls."""
 
     def __init__(self, cluster, stack):
-        self.cluster, self._stack = cluster, stack
+        self.cluster, self._stack, self.table = cluster, stack, "default"
         self.callers = [Caller(number, *pair) for number, pair in enumerate(product(DRIVERS, CALLS))]
 
     def store(self):
         with self.cluster.client() as client:
-            insist(client, {caller.key: caller.before for caller in self.callers if caller.before})
+            insist(client.table(self.table), {caller.key: caller.before for caller in self.callers if caller.before})
 
-    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False):
-        """Stores the records and starts the callers. Each has been served when this returns."""
+    def create_table(self) -> None:
+        self.table = "loads"
+        self.cluster.run("table", "create", self.table, "--key", "bytes", "--atomic")
+
+    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False, proof=None):
+        """Stores the records and starts the callers. Each has read its own key, or `proof`, when this returns."""
         self.store()
         for caller in self.callers:
             caller.tap = Wiretap(self.cluster.proxy) if taps else None
             given = [caller.tap.address] if taps else hosts or self.cluster.addresses
-            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls)
+            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls, self.table)
         for caller in self.callers:
-            until("a caller is served", lambda caller=caller: caller.ask("get", caller.key)[0] == "done")
+            until("a caller is served", lambda caller=caller: caller.ask("get", proof or caller.key)[0] == "done")
 
     def kill_all(self):
         for node in range(3):
@@ -308,6 +313,37 @@ def key_taken(stage):
     yield
 
 
+@fault
+def table_over_a_restart(stage: Stage) -> Iterator[None]:
+    stage.create_table()
+    yield from all_restarting(stage)
+    assert stage.cluster.run("count") == "0\n"
+
+
+@fault
+def table_behind_a_proxy(stage: Stage) -> Iterator[None]:
+    stage.create_table()
+    yield from busy_at_first(stage)
+    assert stage.cluster.run("count") == "0\n"
+
+
+@fault
+def table_made_again(stage: Stage) -> Iterator[None]:
+    stage.create_table()
+    stage.connect()
+    stage.cluster.run("table", "drop", stage.table, "--yes")
+    stage.create_table()
+    stage.store()
+    yield
+
+
+@fault
+def role_of_other_keys(stage: Stage) -> Iterator[None]:
+    stage.create_table()
+    stage.connect(tls=stage.cluster.issue("loader", "app:loads/own*=write"), proof="own")
+    yield
+
+
 @pytest.mark.parametrize("row", ROWS, ids=lambda row: row[0])
 def test_every_call_of_every_client_ends_as_the_table_says(row):
     name, *endings = row
@@ -327,5 +363,6 @@ def test_every_call_of_every_client_ends_as_the_table_says(row):
 
         next(steps, None)
         with cluster.client() as client:
+            table = client.table(stage.table)
             for caller in stage.callers:
-                assert client.get(caller.key) in caller.may_have(expected[caller.call]), (caller.client, caller.call)
+                assert table.get(caller.key) in caller.may_have(expected[caller.call]), (caller.client, caller.call)

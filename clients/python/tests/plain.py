@@ -24,6 +24,11 @@ class Plain:
         view._metadata = [*self._metadata, ("rightlink-snapshot", snapshot)]
         return view
 
+    def table(self, name: str) -> "Plain":
+        view = copy(self)
+        view._metadata = [*self._metadata, ("rightlink-table", name)]
+        return view
+
     def deadline(self, key: bytes) -> pb.Deadline:
         """Returns one by a stamp for this key. If the key is refused, it goes by the stamp before."""
         with suppress(grpc.RpcError):

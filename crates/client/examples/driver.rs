@@ -5,7 +5,7 @@ use std::{env, io};
 
 use bytes::Bytes;
 use rightlink_client::{
-    Bulk, Client, Condition, Credentials, Error, FailureKind, Options, ScanKey, ScanRange, Selection,
+    Bulk, Client, Condition, Credentials, Error, FailureKind, Options, Reason, ScanKey, ScanRange, Selection,
 };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -15,7 +15,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let tls = env::var_os("RIGHTLINK_TLS").map(|dir| Credentials::load(dir.as_ref())).transpose()?;
     let options = Options { timeout: Duration::from_secs_f64(timeout_s.parse()?), tls, ..Options::default() };
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-    let client = runtime.block_on(Client::connect(&[address], options))?;
+    let mut client = runtime.block_on(Client::connect(&[address], options))?;
+    if let Ok(table) = env::var("RIGHTLINK_TABLE") {
+        client = runtime.block_on(client.table(&table))?;
+    }
     for line in io::stdin().lines() {
         let line = line?;
         let [call, key, value] = line.split(' ').collect::<Vec<_>>()[..] else {
@@ -68,6 +71,7 @@ async fn make(client: &Client, call: &str, key: Bytes, value: Bytes) -> Result<S
 fn name_of(error: &Error) -> &'static str {
     match error {
         _ if error.is_expired() => "expired",
+        _ if error.why() == Reason::NoSuchTable => "no-table",
         Error::Invalid { .. } => "invalid",
         Error::Refused { kind: Some(FailureKind::Denied), .. } => "denied",
         Error::Refused { kind: Some(FailureKind::RolledBack), .. } => "rolled-back",

@@ -83,6 +83,7 @@ impl<'py> IntoPyObject<'py> for Exception {
             error if error.is_expired() => "Expired",
             error if error.is_stale_cursor() => "StaleCursor",
             error if error.why() == Reason::SnapshotTooOld => "SnapshotTooOld",
+            error if error.why() == Reason::NoSuchTable => "NoSuchTable",
             error if error.why() == Reason::SnapshotGap => "SnapshotGap",
             Error::Invalid { .. } => "Invalid",
             Error::Refused { kind: Some(FailureKind::Denied), .. } => "Denied",

@@ -29,6 +29,10 @@ pub struct Core {
     origin: Option<(Py<Core>, Narrowing)>,
 }
 
+/// What a table's name has been found to mean. It has `None` for the default table.
+#[pyclass(frozen, module = "rightlink._native")]
+pub struct Table(Option<rightlink_client::Table>);
+
 type Narrowing = Box<dyn Fn(&Client) -> Client + Send + Sync>;
 
 enum State {
@@ -258,6 +262,15 @@ impl Core {
             ),
             false => Source::new(on.clone(), selection.map(|selection| on.client.export(selection))),
         })
+    }
+
+    fn find_table(&self, name: String) -> PyResult<Call> {
+        self.read(async move |on| Ok(Table(on.client.table(&name).await?.current_table().cloned())))
+    }
+
+    fn in_table(this: Py<Core>, table: &Table) -> PyResult<Core> {
+        let table = table.0.clone();
+        Core::narrowed(this, move |client| client.with_table(table.clone()))
     }
 
     fn at(this: Py<Core>, snapshot: &str) -> PyResult<Core> {

@@ -25,7 +25,7 @@ mod native {
     #[pymodule_export]
     use crate::{
         call::{Bell, Call},
-        core::Core,
+        core::{Core, Table},
         fork::{after_fork_in_child, after_fork_in_parent, before_fork},
         items::{Items, Source},
         keys::{is_text, parse_bound, parse_key, show_bound, show_key},

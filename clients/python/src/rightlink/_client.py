@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import TypeVar
 
-from . import _feed, _parcels, _records, _selection, _snapshots
+from . import _feed, _parcels, _records, _selection, _snapshots, _tables
 from ._handle import Handle
 from ._native import Call
 from ._waiting import Waiter, awaited, blocking
@@ -36,6 +36,7 @@ class Client(Handle):
     count = blocking(_selection.count)
     count_by_depot = blocking(_selection.count_by_depot)
     count_by_hour = blocking(_selection.count_by_hour)
+    table = blocking(_tables.table)
     open_snapshot = blocking(_snapshots.open_snapshot)
     keep_snapshot = blocking(_snapshots.keep_snapshot)
     release_snapshot = blocking(_snapshots.release_snapshot)
@@ -76,6 +77,7 @@ class AsyncClient(Handle):
     count = _selection.count
     count_by_depot = _selection.count_by_depot
     count_by_hour = _selection.count_by_hour
+    table = _tables.table
     open_snapshot = _snapshots.open_snapshot
     keep_snapshot = _snapshots.keep_snapshot
     release_snapshot = _snapshots.release_snapshot

@@ -23,6 +23,10 @@ class StaleCursor(Invalid):
     """A feed's cursor is of another cluster, or from before an accepted loss. Discard the copy and begin again."""
 
 
+class NoSuchTable(Invalid):
+    """There is no table of that name, or it has been dropped."""
+
+
 class SnapshotTooOld(Invalid):
     """The snapshot has run out or been released, or its history was dropped to make room. Open another."""
 

@@ -15,7 +15,7 @@ use rightlink_wire::{
 use crate::archive::view::View;
 use crate::archive::{Entry, Part};
 use crate::commands::set::{self, retention};
-use crate::commands::upgrade::reserved::name_keys;
+use crate::commands::upgrade::reserved::{KEYS_NAMED, name_keys};
 use crate::failure::{Exit, Result};
 use crate::output::{count, note};
 use crate::target::Target;
@@ -117,12 +117,14 @@ impl<'a> Placement<'a> {
         });
         let strays =
             Vec::from_iter(parts.iter().filter(|part| matches!(self.source(&part.fences), Source::Stray)));
-        if let Some(first) = strays.first() {
-            let keys = Vec::from_iter(view.read(&first.fences)?.records().map(|(key, _)| key.to_vec()));
-            let longest = strays.iter().try_fold(0, |longest, part| {
-                view.read(&part.fences)
-                    .map(|part| part.records().map(|(key, _)| key.len()).fold(longest, usize::max))
-            })?;
+        if !strays.is_empty() {
+            let (mut keys, mut longest) = (Vec::new(), 0);
+            for part in &strays {
+                for (key, _) in view.read(&part.fences)?.records() {
+                    longest = longest.max(key.len());
+                    keys.extend((keys.len() <= KEYS_NAMED).then(|| key.to_vec()));
+                }
+            }
             let remedy = match self.for_strays {
                 None => "Add `--reserved-into NAME`, which puts them into that table with the same keys.",
                 Some(_) if longest > rightlink_client::MAX_TABLE_KEY_BYTES => {

@@ -7,7 +7,7 @@ use rightlink_wire::{RESERVED_START, Write};
 use crate::failure::{Exit, Result};
 use crate::target::Target;
 
-const KEYS_NAMED: usize = 10;
+pub const KEYS_NAMED: usize = 10;
 
 /// Fails if there are such keys, and names them. No machine takes more once it `is_sealed`.
 pub async fn require_vacant(target: &Target, is_sealed: bool) -> Result {
