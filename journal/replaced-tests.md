@@ -1117,3 +1117,9 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 - Tests in which a user has such a key now run in format 9, where that is possible, with the same demands. They are those of `whole_index.rs`, `an_older_copy_tells_entries…`, the feed over the index's range in `changes.rs`, and the scripts `rule11-unfinished-copy-after-a-switch`, `rule11-unfinished-copy-after-the-index-ended` and `stash-keeps-records-of-the-former-index`.
 - `keys.rs` and `backup.rs` used such keys only as the greatest ones, and now use the greatest that remain. `parcels.rs` no longer puts one. `processes/tables.rs` demands the refusal.
 - The simulator clears and reads back every table. Its reader that stops after one page does not count the empty page beyond the default table.
+
+## The feed names each deleted key
+
+`changes::the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_not_fit` required a restarted leader to replace the whole leaf of a deleted key. It now requires the key alone, in both forms of output.
+`test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again` needs a whole leaf to be replaced, and so now first makes more deletes than a group keeps notes of. Its assertions are the same.
+`feed-meets-a-handoff` expected some records to be sent again after a delete, and now expects none. The copy must be exact, as before.

@@ -41,7 +41,9 @@ def test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again(cluster: Clu
         copy: dict[Key, bytes] = {}
         before = stored = apply(client.changes(Key(1), Key(2)), copy)
         client.delete(Key(1, 5, "P"))
-        # After a range delete, a leader has only the leaf to go by.
+        assert [key for update in client.changes(Key(1), Key(2), cursor=stored) for key in update.deleted] == [Key(1, 5, "P")]
+        # After a range delete, and more deletes than a group keeps notes of, a leader has only the leaf to go by.
+        client.delete_many(Key(2, time, "P" * 1000) for time in range(3000))
         rightlink("delete", "--from", "1", "--to", "1/2", "--yes", *cluster.reach())
         for update in client.changes(Key(1), Key(2), cursor=stored):
             if update.records:

@@ -48,6 +48,7 @@ def test_a_reader_ends_with_an_exact_copy_through_any_machine(shared: Cluster, c
     assert rows == [pb.ChangedRow(key=Key(1, 5, "late"), value=b"late", revision=revision)]
     client.delete(Key(1, 500, "P"))
     client.delete_range(Key(1, 700), Key(1, 900))
+    assert [key for update in first.call("Changes", **keys, cursor=cursor) for key in update.deleted] == [Key(1, 500, "P")]
     apply(third.call("Changes", **keys, cursor=cursor), copy)
     assert len(copy) == 800 and copy == dict(client.scan(Key(1), Key(2)))
 

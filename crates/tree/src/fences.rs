@@ -96,6 +96,11 @@ impl Fences {
         !self.high.is_above(&self.low)
     }
 
+    /// Returns its first key, if it can have no other.
+    pub fn only_key(&self) -> Option<&Key> {
+        (self.high.key()?.strip_suffix(&[0])? == &self.low[..]).then_some(&self.low)
+    }
+
     pub fn contains(&self, key: &[u8]) -> bool {
         self.low.compare(key).is_le() && self.high.is_above(key)
     }

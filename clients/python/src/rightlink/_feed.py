@@ -29,6 +29,12 @@ class Update(NamedTuple):
     # The keys that could not be read, with the reason. The cursor stays where it was for them.
     held_back: dict[KeyRange, str]
 
+    @property
+    def deleted(self) -> list[Key]:
+        """The keys that have been deleted one by one. Each is also among `replaced`, as a range of its own."""
+        stored = {key for key, _, _ in self.records}
+        return [start for start, end in self.replaced if end == start + b"\0" and start not in stored]
+
 
 class Feed(Items[Update]):
     """Updates of one range. After an error it has skipped nothing, and iterating again tries from the same place."""

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rightlink_protocol::audit::EntryId;
 use rightlink_protocol::{Retention, TimeOfDay};
-use rightlink_tree::{Fences, Key, RangeSet, Revision};
+use rightlink_tree::{Fences, RangeSet, Revision};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
@@ -81,11 +81,6 @@ pub enum Fate {
     Deleted,
 }
 
-/// Says whether a replaced range is the delete of one key, as the feed tells it to a reader that keeps up.
-fn is_one_key(range: &Fences) -> bool {
-    range.high.is(&Key::after(&range.low))
-}
-
 pub fn range_set<'a>(ranges: impl IntoIterator<Item = &'a Fences>) -> RangeSet {
     let mut set = RangeSet::default();
     ranges.into_iter().for_each(|range| set.insert(range));
@@ -109,7 +104,7 @@ struct Step {
 
 impl Step {
     fn new(link: u64, Link { replaced, causes, reported, .. }: &Link) -> Step {
-        let single_keys = replaced.iter().filter(|range| reported.is_none() && is_one_key(range));
+        let single_keys = replaced.iter().filter(|range| reported.is_none() && range.only_key().is_some());
         Step {
             link,
             erased: range_set(single_keys.chain(&causes.erased)),

@@ -109,7 +109,8 @@ pub enum Command {
     /// Print what was written or deleted since the last time, late uploads included
     ///
     /// It prints the latest state of each key that has changed. A `replace` line says that keys were deleted in a
-    /// range: empty it in your copy, and the records that are left in it follow. The cursor is saved after the lines
+    /// range: empty it in your copy, and the records that are left in it follow. With --deletes, a single key has a
+    /// `delete` line instead. The cursor is saved after the lines
     /// are out, so an interrupted run repeats some and skips none. It exits with 3 if a range was down.
     #[command(
         after_help = "Follow depot 17:\n  rightlink changes --from 17 --to 18 --cursor depot-17.cursor --follow --json"

@@ -21,7 +21,8 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
     let values = || changes().iter().map(|line| line["value"].clone()).collect::<Vec<_>>();
     cluster.run("put 17/2027-01-01T08:00:00Z/A first").succeeds();
     cluster.run("put 18/2027-01-01T08:00:00Z/A elsewhere").succeeds();
-    assert_eq!(values(), ["first"]);
+    let [first] = changes().try_into().unwrap();
+    assert!(first["value"] == "first" && first["revision"].is_string());
     assert!(values().is_empty());
     cluster.run("put 17/2027-01-01T07:00:00Z/B late").succeeds();
     cluster.local.kill(&[0]).unwrap();
@@ -29,15 +30,17 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
     cluster.local.start(&[0]).unwrap();
     assert_eq!(values(), ["late"]);
     cluster.run("delete 17/2027-01-01T08:00:00Z/A").succeeds();
-    // A leader that had stayed up might name the one key. This one has only its leaf to go by.
+    // A leader that had stayed up might have the delete in memory.
     cluster.local.kill(&[0]).unwrap();
     cluster.local.start(&[0]).unwrap();
-    let [replace, rest] = changes().try_into().unwrap();
-    assert_eq!(
-        [&replace["replace"]["from"], &replace["replace"]["to"], &rest["value"]],
-        ["17", "18", "late"]
-    );
-    assert!(rest["revision"].is_string());
+    let before = std::fs::read(&cursor).unwrap();
+    let [replace] = changes().try_into().unwrap();
+    let [from, to] =
+        ["from_hex", "to_hex"].map(|bound| replace["replace"][bound].as_str().unwrap().to_owned());
+    assert_eq!(format!("{from}00"), to);
+    std::fs::write(&cursor, before).unwrap();
+    let deleted = cluster.run(&command.replace("--json", "--deletes")).succeeds();
+    assert_eq!(deleted.trim_end(), "delete\t17/2027-01-01T08:00:00Z/A");
 
     cluster.run(&command.replace("--to 18", "--to 19")).fails(2, "another range");
     Cluster::up(1, "").run(&command).fails(2, "the cursor is stale");

@@ -102,6 +102,7 @@ impl Reader {
         match update {
             Some(Update::Page(page)) => {
                 response.replaced = page.replaced.iter().map(range).collect();
+                response.deleted = page.deleted_keys().map(Bytes::copy_from_slice).collect();
                 response.rows.extend(page.entries().map(|(key, value, revision)| ChangedRow {
                     key: Bytes::copy_from_slice(key),
                     value: Bytes::copy_from_slice(value),

@@ -112,7 +112,10 @@ pub fn changes(
     let is_from_tail = recent.is_some();
     let mut outcome = match recent {
         Some(page) => Outcome::Changes(Box::new(page)),
-        None => changes::read(request, source, patient, &mut Reader::of(state, env))?,
+        None => {
+            let reader = &mut Reader::of_nodes(&mut state.nodes, env);
+            changes::read(request, source, patient, &state.ledger.ext.removals, reader)?
+        }
     };
     if let Outcome::Changes(page) = &mut outcome {
         page.end = page.end.take().or(end);

@@ -190,7 +190,7 @@ impl GroupMetaExt {
         }
         self.format = self.format.max(format);
         if self.format >= Format::V10 {
-            self.removals.keep_account();
+            self.removals.keep_account(self.last_revision);
         }
     }
 }

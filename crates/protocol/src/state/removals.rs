@@ -79,6 +79,8 @@ extension! {
         1 => keeps_account: bool,
         /// The greatest revision of a delete whose note has been dropped.
         2 => last_dropped: Revision,
+        /// Deletes up to this revision may have been made before format 10, here or in another group.
+        3 => unaccounted_to: Revision,
     }
 }
 
@@ -97,13 +99,16 @@ extension! {
         /// The keys for which the notes say all that has been forgotten.
         1 => accounted: Option<Fences>,
         2 => last_dropped: Revision,
+        3 => unaccounted_to: Revision,
     }
 }
 
 impl RemovalNotes {
-    /// Must be called when the group reaches format 10.
-    pub fn keep_account(&mut self) {
-        self.ext.keeps_account = true;
+    /// Must be called when the group reaches format 10, with its counter. Notes may have been dropped unseen until then.
+    pub fn keep_account(&mut self, counter: Revision) {
+        if !std::mem::replace(&mut self.ext.keeps_account, true) {
+            self.ext.unaccounted_to = self.ext.unaccounted_to.max(counter);
+        }
     }
 
     pub fn note(&mut self, cause: Cause, keys: &Fences, revision: Revision) {
@@ -118,7 +123,12 @@ impl RemovalNotes {
         self.raise(cause, keys, revision);
     }
 
-    pub fn take_over(&mut self, passed: &PassedNotes) {
+    /// The group's `counter` must have passed the giver's.
+    pub fn take_over(&mut self, passed: &PassedNotes, counter: Revision) {
+        if self.ext.keeps_account {
+            let theirs = if passed.ext.accounted.is_some() { passed.ext.unaccounted_to } else { counter };
+            self.ext.unaccounted_to = self.ext.unaccounted_to.max(theirs);
+        }
         self.expired_before = self.expired_before.max(passed.expired_before);
         self.ext.last_dropped = self.ext.last_dropped.max(passed.ext.last_dropped);
         // Joined notes may reach over keys that were elsewhere, with revisions that say nothing of those.
@@ -205,6 +215,14 @@ impl RemovalNotes {
         self.within(Cause::Expiry, &keys_of_last_dropped()).next().map(|(_, revision)| revision)
     }
 
+    /// Whether its notes of deletes explain all that `keys` have lost since that revision, other than by expiry.
+    pub fn has_every_delete(&self, keys: &Fences, least: Revision) -> bool {
+        self.ext.keeps_account
+            && least > self.ext.unaccounted_to.max(Revision::OF_FORMAT_7)
+            && !self.has_dropped_deletes(least)
+            && self.since(Cause::GiveUp, keys, least).next().is_none()
+    }
+
     /// Returns a time that is later than the date of any key that has expired. A note that was joined also covers later ones.
     pub fn expired_before(&self) -> TimeOfDay {
         self.expired_before
@@ -285,8 +303,9 @@ impl RemovalNotes {
         passed.extend(
             self.last_dropped_in_format_9().map(|last| (Cause::Expiry, keys_of_last_dropped(), last)),
         );
-        let RemovalNotesExt { keeps_account, last_dropped } = self.ext;
-        let ext = PassedNotesExt { accounted: keeps_account.then(|| keys.clone()), last_dropped };
+        let RemovalNotesExt { keeps_account, last_dropped, unaccounted_to } = self.ext;
+        let ext =
+            PassedNotesExt { accounted: keeps_account.then(|| keys.clone()), last_dropped, unaccounted_to };
         PassedNotes { notes: passed, expired_before: self.expired_before, ext }
     }
 }

@@ -156,6 +156,16 @@ impl ChangePage {
         self.removals.as_ref().and_then(|it| it.forgotten).map_or(Lineage::UNKNOWN, |it| it.lineage)
     }
 
+    /// Returns the keys that have been deleted one by one, in order. Each is also among the `replaced` ranges, as one of its own.
+    pub fn deleted_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.replaced.iter().filter_map(|range| self.deleted_key(range))
+    }
+
+    /// Returns the key of one of its `replaced` ranges, if that says only that this key has been deleted.
+    pub fn deleted_key<'a>(&self, range: &'a Fences) -> Option<&'a [u8]> {
+        range.only_key().filter(|key| self.records.get(key).is_none()).map(|key| &key[..])
+    }
+
     /// Returns the replaced ranges in which records are left.
     pub fn refilled(&self) -> impl Iterator<Item = &Fences> {
         let mut keys = self.entries().map(|(key, ..)| key).peekable();

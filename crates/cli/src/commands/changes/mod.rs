@@ -35,6 +35,9 @@ pub struct Args {
     /// Print JSON lines as `scan` does, with "revision". A line with "replace" names a range to empty first
     #[arg(long)]
     json: bool,
+    /// Print a `delete` line for each deleted key, in place of a `replace` line for that key alone
+    #[arg(long)]
+    deletes: bool,
     #[command(flatten)]
     table: InTable,
     #[command(flatten)]
@@ -45,7 +48,7 @@ pub struct Args {
 
 pub async fn run(
     target: &Target,
-    Args { from, to, cursor: path, follow, json, table, notation, unit }: Args,
+    Args { from, to, cursor: path, follow, json, deletes, table, notation, unit }: Args,
 ) -> Result {
     let notation = table.enter(target, notation).await?;
     let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
@@ -80,7 +83,7 @@ pub async fn run(
             Update::Page(page) if page.is_empty() => {}
             Update::Page(page) => {
                 saver.prepare_for(&page).map_err(|error| file_error(Exit::Unknown, error))?;
-                let lines = lines(&page, json, notation);
+                let lines = lines(&page, json, deletes, notation);
                 if whole_lines::print(lines.as_bytes(), file.as_ref(), |bytes| saver.note_printed(bytes))?
                     == Reader::Gone
                 {
@@ -100,8 +103,16 @@ pub async fn run(
     is_complete.then_some(()).ok_or_else(|| Exit::Refused.because(advice))
 }
 
-fn lines(page: &ChangePage, json: bool, notation: Notation) -> String {
-    let replacements: String = page.replaced.iter().map(|keys| replacement(keys, json, notation)).collect();
+fn lines(page: &ChangePage, json: bool, deletes: bool, notation: Notation) -> String {
+    let removal = |keys| match page.deleted_key(keys).filter(|_| deletes) {
+        Some(key) if json => format!(
+            "{}\n",
+            serde_json::json!({ "delete": notation.show_key(key), "key_hex": hex::encode(key) })
+        ),
+        Some(key) => format!("delete\t{}\n", notation.show_key(key)),
+        None => replacement(keys, json, notation),
+    };
+    let replacements: String = page.replaced.iter().map(removal).collect();
     let mut out = output::printable(&replacements).into_owned();
     for (key, value, revision) in page.entries() {
         if json {

@@ -336,8 +336,8 @@ fn read_page(
         }
     }
     let (request, source) = (Changes::since(Scan::of(&extent), since), Source::of(state, &env.roster));
-    let Ok(Outcome::Changes(page)) = changes::read(&request, source, false, &mut Reader::of(state, env))
-    else {
+    let (notes, reader) = (&state.ledger.ext.removals, &mut Reader::of_nodes(&mut state.nodes, env));
+    let Ok(Outcome::Changes(page)) = changes::read(&request, source, false, notes, reader) else {
         return None;
     };
     Some((

@@ -1,15 +1,16 @@
 //! A page of the change feed: a scan that leaves out what its reader has seen, and skips unchanged leaves unread.
 //!
-//! The group keeps nothing for a reader. A deleted key leaves only its leaf's `erased` revision, so such a leaf is sent whole.
+//! The group keeps nothing for a reader. Its [notes](RemovalNotes) say which keys have been deleted. For a reader that is further behind
+//! than those reach, a delete leaves only its leaf's `erased` revision, so such a leaf is sent whole.
 
-use rightlink_tree::{Fences, GroupId, High, Key, Level, Point, Records, Revision};
+use rightlink_tree::{Fences, GroupId, High, Key, Level, Point, RangeSet, Record, Records, Revision};
 use rightlink_wire::{ChangePage, Changes, Epoch, Failure, FailureKind, Outcome};
 
 use super::read::{Miss, Reader};
 use crate::base::planted::planted;
 use crate::persist::Unread;
 use crate::roster::Roster;
-use crate::state::GroupState;
+use crate::state::{Cause, GroupState, RemovalNotes};
 
 /// Bounds the work of one page. It is counted in leaves that are skipped.
 const WORK_A_PAGE: usize = 4096;
@@ -53,13 +54,14 @@ pub fn read(
     request: &Changes,
     source: Source,
     patient: bool,
+    notes: &RemovalNotes,
     reader: &mut Reader<'_>,
 ) -> Result<Outcome, Miss> {
     let (mut page, mut room) = (source.empty_page(), Room::of(request));
     let (mut low, mut work) = (Key::from(&request.scan.from[..]), 0);
     let end = High::from_bound(request.scan.to.as_deref());
     page.end = loop {
-        match read_part(&low, request, reader, &mut page, &mut room) {
+        match read_part(&low, request, notes, reader, &mut page, &mut room) {
             Ok((High::Key(high), cost)) if end.is_above(&high) => (low, work) = (high, work + cost),
             Ok(_) => break None,
             Err(Miss::Unread(Unread::Damaged(_))) if work == 0 && !patient => {
@@ -112,6 +114,7 @@ impl Room {
 fn read_part(
     low: &Key,
     request: &Changes,
+    notes: &RemovalNotes,
     reader: &mut Reader<'_>,
     page: &mut ChangePage,
     room: &mut Room,
@@ -125,9 +128,10 @@ fn read_part(
         return Ok((part.high, 1));
     }
     // A reader that has seen nothing has nothing to delete.
-    let is_replaced = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
-    let records = match reader.changed_since(Point::At(low), if is_replaced { Revision::NONE } else { since })
-    {
+    let is_erased = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
+    let mut replaced = if is_erased { deleted_since(since, &mut part, notes, room) } else { Vec::new() };
+    let has_range = replaced.iter().any(|keys| keys.only_key().is_none());
+    let records = match reader.changed_since(Point::At(low), if has_range { Revision::NONE } else { since }) {
         // The damage may be in another leaf of the segment.
         Err(Miss::Unread(Unread::Damaged(_))) => {
             let (_, fences, records) = reader.part(Point::At(low), room.rows, request.scan.to.as_deref())?;
@@ -136,7 +140,16 @@ fn read_part(
         }
         records => records?,
     };
-    for record in records.within(&part).filter(|record| is_replaced || record.revision >= since) {
+    // A key that has been put again is only that.
+    replaced.retain(|keys| {
+        keys.only_key().is_none_or(|key| records.get(key).is_none_or(|record| record.value.is_none()))
+    });
+    let mut ranges = replaced.iter().peekable();
+    let is_sent = |record: &Record<'_>| {
+        while ranges.next_if(|keys| !keys.high.is_above(record.key)).is_some() {}
+        record.revision >= since || ranges.peek().is_some_and(|keys| keys.contains(record.key))
+    };
+    for record in records.within(&part).filter(is_sent) {
         assert!(page.records.push(record), "leaves are read from left to right");
         room.spend(1, record.packed_len());
         if room.is_used_up() {
@@ -144,14 +157,37 @@ fn read_part(
             break;
         }
     }
-    if is_replaced {
+    for keys in replaced.iter().filter_map(|keys| keys.intersect(&part)) {
         match page.replaced.last_mut() {
-            Some(last) if last.high.is(low) => last.high = part.high.clone(),
-            _ => {
-                room.spend(0, part.bounds().map(|key| key.len()).sum());
-                page.replaced.push(part.clone());
+            Some(last) if last.high.is(&keys.low) && last.only_key().or(keys.only_key()).is_none() => {
+                last.high = keys.high
             }
+            _ => page.replaced.push(keys),
         }
     }
     Ok((part.high, WORK_OF_READING))
+}
+
+/// Returns the keys and the ranges of `part` that have been deleted since that revision, in order, or else the whole of it.
+/// It ends the part where they have taken half of the room.
+fn deleted_since(since: Revision, part: &mut Fences, notes: &RemovalNotes, room: &mut Room) -> Vec<Fences> {
+    let size = |keys: &Fences| keys.bounds().map(|key| key.len()).sum();
+    if !notes.has_every_delete(part, since) {
+        room.spend(0, size(part));
+        return vec![part.clone()];
+    }
+    let mut deleted = RangeSet::default();
+    for cause in [Cause::RangeDelete, Cause::Delete] {
+        let least = room.bytes / 2;
+        let whole = part.clone();
+        for (keys, _) in notes.since(cause, &whole, since) {
+            deleted.insert(&keys);
+            room.spend(0, size(&keys));
+            if room.bytes <= least {
+                part.high = keys.high.min(part.high.clone());
+                break;
+            }
+        }
+    }
+    deleted.iter().collect()
 }

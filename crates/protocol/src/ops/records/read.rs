@@ -37,9 +37,14 @@ pub struct Reader<'a> {
 impl<'a> Reader<'a> {
     #[inline]
     pub fn of(state: &'a mut GroupState, env: &'a mut Env) -> Reader<'a> {
+        Reader::of_nodes(&mut state.nodes, env)
+    }
+
+    #[inline]
+    pub fn of_nodes(nodes: &'a mut Nodes, env: &'a mut Env) -> Reader<'a> {
         let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
-        let quiet_since = Index(state.nodes.edited_at().0.saturating_sub(env.limits.quiet_entries));
-        Reader { nodes: &mut state.nodes, pages, cache, quiet_since, view: None }
+        let quiet_since = Index(nodes.edited_at().0.saturating_sub(env.limits.quiet_entries));
+        Reader { nodes, pages, cache, quiet_since, view: None }
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {

@@ -176,7 +176,8 @@ impl Travelling for Removals {
     }
 
     fn unpack(notes: PassedNotes, ledger: &mut GroupMeta) {
-        ledger.ext.removals.take_over(&notes);
+        let counter = ledger.last_revision();
+        ledger.ext.removals.take_over(&notes, counter);
     }
 
     fn follow(event: Event<'_>, state: &mut GroupState) {

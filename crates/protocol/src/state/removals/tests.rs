@@ -28,7 +28,7 @@ const DATE: u64 = 1_800_000_000_000_000;
 /// Returns notes in format 10, by which the keys of depot 7 have expired up to this time after `DATE`.
 fn expired_until(time: u64) -> RemovalNotes {
     let mut notes = RemovalNotes::default();
-    notes.keep_account();
+    notes.keep_account(Revision::NONE);
     notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE + time, 1)), Revision(2));
     notes
 }
@@ -45,7 +45,7 @@ fn deletes_of_live_records_displace_none_of_an_expired_one_and_are_forgotten_onl
     assert!(!notes.has_forgotten(&Fences::all(), Revision(3)));
 
     let mut receiver = expired_until(50);
-    receiver.take_over(&notes.passed_on(&Fences::all()));
+    receiver.take_over(&notes.passed_on(&Fences::all()), Revision::NONE);
     for mut notes in [notes, receiver] {
         notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE + 103, 1)), Revision(10_000));
         assert!(notes.has_forgotten(&range(7, DATE + 102, 1_000), Revision(102)));
@@ -63,7 +63,10 @@ fn every_delete_of_a_key_that_has_expired_is_listed_or_said_to_be_forgotten() {
             0 => notes.shrink(),
             1 => {
                 let passed = std::mem::replace(&mut notes, expired_until(0)).passed_on(&Fences::all());
-                notes.take_over(&crate::codec::decode(&crate::codec::encode(&passed)).unwrap());
+                notes.take_over(
+                    &crate::codec::decode(&crate::codec::encode(&passed)).unwrap(),
+                    Revision::NONE,
+                );
             }
             2..20 => {
                 horizon += 400;
@@ -108,7 +111,7 @@ fn a_flood_among_the_live_keys_of_any_number_of_depots_displaces_no_range_delete
 fn keys_that_arrive_are_not_charged_with_what_their_new_home_has_forgotten_around_them() {
     let (giver, mut receiver) = (expired_until(0), expired_until(0));
     receiver.note(Cause::Forgotten, &Fences::all(), Revision(900));
-    receiver.take_over(&giver.passed_on(&range(8, DATE, 1)));
+    receiver.take_over(&giver.passed_on(&range(8, DATE, 1)), Revision::NONE);
     assert_eq!(
         [8, 9].map(|depot| receiver.has_forgotten(&range(depot, DATE, 1), Revision(5))),
         [false, true]
@@ -121,7 +124,7 @@ fn the_expiries_of_a_depot_take_one_note_however_its_keys_move() {
     for (time, depot) in (1..4).flat_map(|time| (0..40_000).map(move |depot| (time, depot))) {
         let since = |first| Fences { low: range(depot, first, 0).low, ..range(depot, time, 1) };
         giver.note(Cause::Expiry, &since(0), Revision(time));
-        receiver.take_over(&giver.passed_on(&since(time)));
+        receiver.take_over(&giver.passed_on(&since(time)), Revision::NONE);
     }
     assert_eq!(receiver.within(Cause::Expiry, &Fences::all()).count(), 40_000);
 }
@@ -131,7 +134,7 @@ fn expiries_that_outgrow_their_room_stay_covered_and_cover_no_other_depot_or_dat
     let (mut giver, mut receiver) = (RemovalNotes::default(), RemovalNotes::default());
     let depots = || (0..5_000).filter(|depot| depot % 1_000 != 7);
     depots().for_each(|n| giver.note(Cause::Expiry, &range(n, 50, 1_000), Revision(u64::from(n) + 1)));
-    receiver.take_over(&giver.passed_on(&Fences::all()));
+    receiver.take_over(&giver.passed_on(&Fences::all()), Revision::NONE);
     for notes in [giver, receiver] {
         let is_noted = |&n: &u32| {
             notes.since(Cause::Expiry, &range(n, 50, 1_000), Revision(u64::from(n) + 1)).count() == 1
@@ -154,7 +157,27 @@ fn in_format_9_a_flood_spares_other_depots_and_its_last_dropped_delete_outlasts_
     assert_eq!((Some(notes.last_dropped()), &notes.ext), (last, &Default::default()));
 
     let mut receiver = RemovalNotes::default();
-    receiver.take_over(&notes.passed_on(&range(8, DATE + 3, 1_000)));
-    receiver.keep_account();
+    receiver.take_over(&notes.passed_on(&range(8, DATE + 3, 1_000)), Revision::NONE);
+    receiver.keep_account(Revision::NONE);
     assert_eq!((Some(receiver.last_dropped()), receiver.expired_before()), (last, TimeOfDay(0)));
+}
+
+#[test]
+fn the_notes_claim_every_delete_only_since_the_last_that_they_may_lack() {
+    let (all, mut old, mut notes) = (Fences::all(), RemovalNotes::default(), RemovalNotes::default());
+    let first_whole =
+        |notes: &RemovalNotes| (0..100).find(|&since| notes.has_every_delete(&all, Revision(since)));
+    assert_eq!(first_whole(&old), None);
+    notes.keep_account(Revision(10));
+    assert_eq!(first_whole(&notes), Some(11));
+    notes.take_over(&old.passed_on(&all), Revision(20));
+    assert_eq!(first_whole(&notes), Some(21));
+    notes.note(Cause::Delete, &Fences::new(b"k", Some(b"k\0")), Revision(30));
+    assert_eq!(first_whole(&notes), Some(21));
+    notes.shrink();
+    assert_eq!(first_whole(&notes), Some(31));
+    notes.note(Cause::GiveUp, &all, Revision(40));
+    old.keep_account(Revision::NONE);
+    old.take_over(&notes.passed_on(&all), Revision(50));
+    assert_eq!([first_whole(&notes), first_whole(&old)], [Some(41); 2]);
 }
