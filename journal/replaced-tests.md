@@ -1122,4 +1122,5 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 
 `changes::the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_not_fit` required a restarted leader to replace the whole leaf of a deleted key. It now requires the key alone, in both forms of output.
 `test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again` needs a whole leaf to be replaced, and so now first makes more deletes than a group keeps notes of. Its assertions are the same.
+`changes::a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next` needs a range that is replaced and has records, and now gets one by a range delete and a put.
 `feed-meets-a-handoff` expected some records to be sent again after a delete, and now expects none. The copy must be exact, as before.

@@ -415,7 +415,7 @@ impl Client {
         let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();
-        let wants_failure = matches!(op, Op::Changes(_));
+        let wants_failure = op.changes().is_some();
         let grace = self.patience.saturating_sub(self.timeout);
         let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
         let is_halted = matches!(change, Some(None));

@@ -80,7 +80,7 @@ impl Client {
         self.wish(&Fences::all(), SnapshotWish::List).await
     }
 
-    /// Returns a clone whose lookups, scans, counts and exports read at this snapshot, and which does not write.
+    /// Returns a clone whose lookups, scans, counts, exports and feeds read at this snapshot, and which does not write.
     ///
     /// They always give the same answers, or fail for the [`Reason`](crate::Reason) `SnapshotTooOld` or `SnapshotGap`.
     pub fn at(&self, snapshot: SnapshotId) -> Client {

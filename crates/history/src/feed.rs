@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use rightlink_tree::{Fences, High, Key, Revision, RowsBuilder};
-use rightlink_wire::{ChangePage, Op, Outcome, Page, Scan};
+use rightlink_wire::{AtSnapshot, ChangePage, Op, Outcome, Page, Scan, Snapshot};
 
 use crate::{Ending, History, Timing};
 
@@ -49,28 +49,36 @@ impl History {
     /// Adds what `copy` holds of `keys`, just after a page that covered them and had this `timing`. A feed does not report
     /// expiry, so the copy says nothing of a record in it that may have expired.
     pub fn record_copy(&mut self, timing: Timing, copy: &FeedCopy, keys: &Fences) {
-        let (mut low, mut rows) = (keys.low.clone(), RowsBuilder::default());
+        for (scan, page) in self.scans_like(copy, keys) {
+            self.record_each_key(timing, &scan, Ending::Ok(&page));
+        }
+    }
+
+    /// Adds a copy that a feed has brought up to this snapshot, which must have no gaps.
+    pub fn record_copy_at(&mut self, timing: Timing, copy: &FeedCopy, snapshot: &Snapshot) {
+        for (op, page) in self.scans_like(copy, &snapshot.keys) {
+            let read = AtSnapshot { snapshot: snapshot.id, op, wants_differences: false };
+            self.record(timing, &Op::AtSnapshot(Box::new(read)), Ending::Ok(&page));
+        }
+    }
+
+    /// Returns scans, with their answers, that say what the copy does of `keys`.
+    fn scans_like(&self, copy: &FeedCopy, keys: &Fences) -> Vec<(Op, Outcome)> {
+        let (mut low, mut rows, mut pages) = (keys.low.clone(), RowsBuilder::default(), Vec::new());
         for (key, value) in copy.within(keys) {
             let may_expire = self.may_expire(key);
             if may_expire || rows.rows() == Scan::MAX_ROWS as usize {
-                self.record_rows(
-                    timing,
-                    Fences { low, high: High::Key(key.clone()) },
-                    std::mem::take(&mut rows),
-                );
+                pages.push((Fences { low, high: High::Key(key.clone()) }, std::mem::take(&mut rows)));
                 low = if may_expire { Key::after(key) } else { key.clone() };
             }
             if !may_expire {
                 rows.push(key, value);
             }
         }
-        self.record_rows(timing, Fences { low, high: keys.high.clone() }, rows);
-    }
-
-    fn record_rows(&mut self, timing: Timing, keys: Fences, rows: RowsBuilder) {
-        if !keys.is_empty() {
-            let page = Outcome::Page(Page { rows: rows.finish(), cursor: None });
-            self.record_each_key(timing, &Op::Scan(Scan::of(&keys)), Ending::Ok(&page));
-        }
+        pages.push((Fences { low, high: keys.high.clone() }, rows));
+        let scan = |(keys, rows): (Fences, RowsBuilder)| {
+            (Op::Scan(Scan::of(&keys)), Outcome::Page(Page { rows: rows.finish(), cursor: None }))
+        };
+        pages.into_iter().filter(|(keys, _)| !keys.is_empty()).map(scan).collect()
     }
 }

@@ -1,15 +1,18 @@
 //! Reads at a snapshot.
 //!
 //! A snapshot has every write that ended before it was asked for, and none that began after it was given. So a read at it goes into the
-//! history as if it had been made while the snapshot was being opened. It must also agree with every other read at that snapshot.
+//! history as if it had been made while the snapshot was being opened. It must also agree with every other read at that snapshot,
+//! and each partition of the bank must add up, however many reads it took.
 
 use std::collections::BTreeMap;
 
 use rightlink_tree::{Fences, Key, RangeSet, RowsBuilder};
 use rightlink_wire::{
     AtSnapshot, Difference, Op, Outcome, Page, Scan, Snapshot, SnapshotId, SnapshotWish, Snapshots, Wanted,
+    partition_keys,
 };
 
+use crate::bank::unbalanced;
 use crate::{Ending, History, Timing};
 
 /// What has been read at each snapshot that was opened.
@@ -21,14 +24,16 @@ pub(crate) struct View {
     /// Some read has spoken for these keys, and `records` has all that it found there.
     known: RangeSet,
     records: BTreeMap<Key, Vec<u8>>,
+    /// The partitions of the [bank](crate::bank) that the last read has completed, and that do not add up.
+    unbalanced: Vec<Fences>,
 }
 
 impl History {
     pub(crate) fn record_opening(&mut self, opening: Timing, request: &Snapshots, outcome: &Outcome) {
         if let (SnapshotWish::Open(_), Outcome::Snapshots(opened)) = (request.wish, outcome) {
             for snapshot in opened.iter().map(|open| open.snapshot.clone()) {
-                let (known, records) = Default::default();
-                self.snapshots.insert(snapshot.id, View { snapshot, opening, known, records });
+                let (known, records, unbalanced) = Default::default();
+                self.snapshots.insert(snapshot.id, View { snapshot, opening, known, records, unbalanced });
             }
         }
     }
@@ -64,6 +69,8 @@ impl History {
             }
             _ => {}
         }
+        let unbalanced = std::mem::take(&mut view.unbalanced);
+        self.atomics.unbalanced.extend(unbalanced.into_iter().map(|partition| (partition, timing)));
         self.record(opening, &read.op, Ending::Ok(outcome));
         Ok(())
     }
@@ -94,6 +101,12 @@ impl View {
         }
         self.known.insert(keys);
         self.records.extend(found);
+        let low = partition_keys(&keys.low).map_or(keys.low.clone(), |first| first.low);
+        let high =
+            keys.high.key().and_then(|key| partition_keys(key)).map_or(keys.high.clone(), |last| last.high);
+        let touched = Fences { low, high };
+        let uneven = unbalanced(&touched, self.within(&touched).map(|(key, value)| (&key[..], &value[..])));
+        self.unbalanced.extend(uneven.into_iter().filter(|partition| self.known.encloses(partition)));
         Ok(())
     }
 

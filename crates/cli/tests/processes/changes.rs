@@ -110,13 +110,10 @@ fn a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next() {
     let cluster = Cluster::up(1, "");
     let path = cluster.dir().join("cursor");
     let changes = format!("changes --from a --to z --cursor {}", path.display());
-    cluster.run("put b kept").succeeds();
     cluster.run("put c deleted").succeeds();
     cluster.run(&changes).succeeds();
-    cluster.run("delete c").succeeds();
-    // This leader has only the leaf to go by. One with a tail may answer the next run, and name only the deleted key.
-    cluster.local.kill(&[0]).unwrap();
-    cluster.local.start(&[0]).unwrap();
+    cluster.run("delete --from a --to z --yes").succeeds();
+    cluster.run("put b kept").succeeds();
     let mut interrupted = cluster.command(&changes).stdout(Stdio::piped()).spawn().unwrap();
     let mut first_line = [0; 12];
     interrupted.stdout.as_mut().unwrap().read_exact(&mut first_line).unwrap();

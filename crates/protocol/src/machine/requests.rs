@@ -89,7 +89,9 @@ impl Machine {
         }
 
         // Its reader will find the cursor stale. Until then, another cluster's receipts must raise no alarm here.
-        if matches!(&op, Op::Changes(asked) if asked.cluster.is_some_and(|id| id != self.env.roster.cluster.0))
+        if op
+            .changes()
+            .is_some_and(|(asked, _)| asked.cluster.is_some_and(|id| id != self.env.roster.cluster.0))
         {
             seen = Seen::default();
         }

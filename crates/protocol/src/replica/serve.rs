@@ -1,7 +1,7 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
-use rightlink_wire::{Changes, Keys, Op, Outcome, Receipt};
+use rightlink_wire::{AtSnapshot, Changes, Keys, Op, Outcome, Receipt};
 
 use super::Core;
 use crate::admin::Chore;
@@ -9,6 +9,7 @@ use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
 use crate::ops::index::hide::{self, Hidden};
+use crate::ops::records::at_snapshot::View;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
@@ -87,9 +88,10 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
     }
 }
 
-/// Serves a confirmed request for changes, which only a leader does.
+/// Serves a confirmed request for changes, which only a leader does. At a `snapshot`, it has only those up to that.
 pub fn changes(
     request: &Changes,
+    snapshot: Option<&AtSnapshot>,
     patient: bool,
     tail: &mut Tail,
     state: &mut GroupState,
@@ -101,25 +103,38 @@ pub fn changes(
     let (request, end) = match &hidden {
         Some(Hidden::Answered(Outcome::Changes(page))) => {
             let mut page = page.clone();
-            removals::explain(&mut page, request, false, &state.ledger);
+            removals::explain(&mut page, request, source.last_revision, false, &state.ledger);
             return Ok(Outcome::Changes(page));
         }
         Some(Hidden::Answered(outcome)) => return Ok(outcome.clone()),
         Some(Hidden::Narrowed(narrowed)) => (narrowed, narrowed.scan.to.clone()),
         None => (request, None),
     };
-    let recent = tail.read(request, source, &state.nodes, env.now);
+    let view = snapshot.map(|read| View::of(read, Point::At(&request.scan.from), state, env)).transpose()?;
+    let view = match view.transpose() {
+        Ok(view) => view,
+        Err(refusal) => return Ok(refusal),
+    };
+    let narrowed = view.as_ref().and_then(|view| view.narrow(request));
+    let (request, end) =
+        narrowed.as_ref().map_or((request, end), |narrowed| (narrowed, narrowed.scan.to.clone()));
+    let up_to = view.as_ref().map_or(source.last_revision, |view| view.revision());
+    let recent = tail.read(request, source, up_to, &state.nodes, env.now);
     let is_from_tail = recent.is_some();
     let mut outcome = match recent {
         Some(page) => Outcome::Changes(Box::new(page)),
         None => {
             let reader = &mut Reader::of_nodes(&mut state.nodes, env);
+            reader.view = view;
             changes::read(request, source, patient, &state.ledger.ext.removals, reader)?
         }
     };
     if let Outcome::Changes(page) = &mut outcome {
         page.end = page.end.take().or(end);
-        removals::explain(page, request, is_from_tail, &state.ledger);
+        if snapshot.is_some() {
+            page.next_revision = up_to.next();
+        }
+        removals::explain(page, request, up_to, is_from_tail, &state.ledger);
     }
     Ok(outcome)
 }

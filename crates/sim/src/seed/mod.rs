@@ -9,6 +9,7 @@ mod electorate;
 mod fills;
 pub(crate) mod flood;
 mod incident;
+mod increments;
 mod keeper;
 mod loss;
 mod mirror;

@@ -14,6 +14,7 @@ use rightlink_wire::{
     Wanted,
 };
 
+use super::increments::Increments;
 use super::plan::{Plan, Theme};
 use super::{atomics, conditions, fills, loss, millis, pick, upgrade};
 use crate::world::{ClientKind, ClientNo, Ended, Ticket, World};
@@ -59,6 +60,7 @@ pub struct SnapshotReader {
     next_opening: Time,
     /// Whether the plan may cost history in ways that leave no trace, as by taking two disks of a group back.
     is_lenient: bool,
+    increments: Option<Increments>,
 }
 
 struct Open {
@@ -79,6 +81,7 @@ impl SnapshotReader {
             keys,
             next_opening,
             is_lenient: plan.theme != Theme::Faults,
+            increments: matches!(plan.theme, Theme::Faults | Theme::Loss).then(|| Increments::new(client)),
         }
     }
 
@@ -91,6 +94,8 @@ impl SnapshotReader {
                 None => self.calls.push((ticket, began)),
             }
         }
+        let open = self.open.iter().map(|open| &open.snapshot);
+        self.increments.as_mut().map_or(Ok(()), |increments| increments.step(open, world))?;
         if world.now() >= self.next_opening {
             self.next_opening = world.now() + millis(&[0, 5, 100, 400], &mut self.rng);
             if self.open.len() >= MOST_OPEN {
@@ -221,7 +226,7 @@ impl SnapshotReader {
     }
 }
 
-fn at(snapshot: SnapshotId, op: Op, wants_differences: bool) -> Op {
+pub(super) fn at(snapshot: SnapshotId, op: Op, wants_differences: bool) -> Op {
     Op::AtSnapshot(Box::new(AtSnapshot { snapshot, op, wants_differences }))
 }
 

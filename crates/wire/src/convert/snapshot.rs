@@ -42,6 +42,7 @@ pub(super) fn read_to_proto(AtSnapshot { snapshot, op, wants_differences }: AtSn
         ProtoOp::Scan(scan) if wants_differences => Some(Read::Differences(scan)),
         ProtoOp::Scan(scan) => Some(Read::Scan(scan)),
         ProtoOp::Summary(summary) => Some(Read::Summary(*summary)),
+        ProtoOp::Changes(changes) => Some(Read::Changes(*changes)),
         _ => None,
     };
     proto::AtSnapshot { snapshot: snapshot.0, read }
@@ -55,6 +56,7 @@ pub(super) fn read_from_proto(proto::AtSnapshot { snapshot, read }: proto::AtSna
         Read::Get(key) | Read::Lookup(key) => ProtoOp::Get(key),
         Read::Scan(scan) | Read::Differences(scan) => ProtoOp::Scan(scan),
         Read::Summary(summary) => ProtoOp::Summary(Box::new(summary)),
+        Read::Changes(changes) => ProtoOp::Changes(Box::new(changes)),
     };
     let op = op_from_proto(op, None, wants_revision)?;
     Some(AtSnapshot { snapshot: SnapshotId(snapshot), op, wants_differences })

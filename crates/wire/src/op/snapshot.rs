@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, Record, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Access, Cost, Declaration, Epoch, Keys, Op, Server};
+use super::{Access, Changes, Cost, Declaration, Epoch, Keys, Op, Server};
 
 /// Names a snapshot. It is drawn at random, and whoever knows it may release the snapshot. As text it is 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub enum SnapshotWish {
     List,
 }
 
-/// A lookup, a scan or a summary that is answered as of a snapshot.
+/// A lookup, a scan, a summary or a page of the feed that is answered as of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AtSnapshot {
     pub snapshot: SnapshotId,
@@ -120,7 +120,7 @@ impl Snapshots {
 impl AtSnapshot {
     /// Says whether the operation can be made at a snapshot.
     pub fn takes(op: &Op) -> bool {
-        matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Summary(_))
+        matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Summary(_) | Op::Changes(_))
     }
 
     /// A follower may have dropped history that its leader has, so it is not asked.
@@ -139,6 +139,18 @@ impl AtSnapshot {
             return Err(format!("{} cannot be made at a snapshot", self.op.declaration().name));
         }
         self.op.validate()
+    }
+}
+
+impl Op {
+    /// Returns its request for a page of the feed, if it is one, and the snapshot at which that is made.
+    #[inline]
+    pub fn changes(&self) -> Option<(&Changes, Option<&AtSnapshot>)> {
+        match self {
+            Op::Changes(request) => Some((request, None)),
+            Op::AtSnapshot(read) => read.op.changes().map(|(request, _)| (request, Some(&**read))),
+            _ => None,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Lookups, scans and counts at a snapshot. A leaf that has not changed since is read as it is, and any other with its
+//! Reads at a snapshot. A leaf that has not changed since is read as it is, and any other with its
 //! [past](crate::state::Past).
 
 use std::sync::Arc;
@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Records, Revision};
 use rightlink_wire::{
-    AtSnapshot, Bucket, Difference, FailureKind, Grouping, Op, Outcome, Reason, Summary, SummaryPage, Wanted,
+    AtSnapshot, Bucket, Changes, Difference, FailureKind, Grouping, Op, Outcome, Reason, Summary,
+    SummaryPage, Wanted,
 };
 
 use super::changes::Source;
@@ -42,35 +43,12 @@ pub fn read(
     env: &mut Env,
 ) -> Result<Outcome, Miss> {
     let point = op.point().ok_or(Miss::Elsewhere)?;
-    let node = state.nodes.serving(Level::LEAF, point).ok_or(Miss::Elsewhere)?;
-    let (id, epoch) = (request.snapshot, Source::of(state, &env.roster).epoch);
-    let refuse = |reason: Reason, text| Ok(Outcome::failed(FailureKind::Invalid, reason.saying(text)));
-    let Some(snapshot) = state.ledger.ext.pins.get(id).map(|pin| &pin.snapshot) else {
-        let text = format!("snapshot {id} is too old, has been released, or never had these keys");
-        return refuse(Reason::SnapshotTooOld, text);
+    let view = match View::of(request, point, state, env)? {
+        Ok(view) => view,
+        Err(refusal) => return Ok(refusal),
     };
-    if snapshot.epoch != epoch {
-        return refuse(Reason::SnapshotTooOld, format!("snapshot {id} is from before a recovery or a fork"));
-    }
-    let readable = snapshot.readable().find(|keys| keys.covers(point));
-    let Some(keys) = readable.or(planted!(GapIsRead).then(Fences::all)) else {
-        let why = if snapshot.keys.covers(point) {
-            "were down when it was opened"
-        } else {
-            "are outside its range"
-        };
-        return refuse(Reason::SnapshotGap, format!("snapshot {id} lacks these keys, which {why}"));
-    };
-    let (revision, part) = (snapshot.revision, PagePart::whole(Arc::default()));
-    let view = View { revision, keys, wants_differences: request.wants_differences, part };
-    if view.keys_of(node, point).is_none() {
-        let text = format!(
-            "snapshot {id} is too old for these keys: their history was dropped to make room, or was damaged"
-        );
-        return refuse(Reason::SnapshotTooOld, text);
-    }
     let mut reader = Reader::of(state, env);
-    reader.view = Some(Box::new(view));
+    reader.view = Some(view);
     match op {
         Op::Get { key } | Op::Lookup { key } => {
             reader.lookup_at_snapshot(key, matches!(op, Op::Lookup { .. }))
@@ -86,6 +64,61 @@ pub fn read(
 }
 
 impl View {
+    /// Returns the view for a read that begins at `point`, or the outcome that refuses it.
+    pub fn of(
+        request: &AtSnapshot,
+        point: Point<'_>,
+        state: &GroupState,
+        env: &Env,
+    ) -> Result<Result<Box<View>, Outcome>, Miss> {
+        let node = state.nodes.serving(Level::LEAF, point).ok_or(Miss::Elsewhere)?;
+        let (id, epoch) = (request.snapshot, Source::of(state, &env.roster).epoch);
+        let refuse =
+            |reason: Reason, text| Ok(Err(Outcome::failed(FailureKind::Invalid, reason.saying(text))));
+        let Some(snapshot) = state.ledger.ext.pins.get(id).map(|pin| &pin.snapshot) else {
+            let text = format!("snapshot {id} is too old, has been released, or never had these keys");
+            return refuse(Reason::SnapshotTooOld, text);
+        };
+        if snapshot.epoch != epoch {
+            return refuse(
+                Reason::SnapshotTooOld,
+                format!("snapshot {id} is from before a recovery or a fork"),
+            );
+        }
+        let readable = snapshot.readable().find(|keys| keys.covers(point));
+        let Some(keys) = readable.or(planted!(GapIsRead).then(Fences::all)) else {
+            let why = if snapshot.keys.covers(point) {
+                "were down when it was opened"
+            } else {
+                "are outside its range"
+            };
+            return refuse(Reason::SnapshotGap, format!("snapshot {id} lacks these keys, which {why}"));
+        };
+        let (revision, part) = (snapshot.revision, PagePart::whole(Arc::default()));
+        let view = View { revision, keys, wants_differences: request.wants_differences, part };
+        if view.keys_of(node, point).is_none() {
+            let text = format!(
+                "snapshot {id} is too old for these keys: their history was dropped to make room, or was damaged"
+            );
+            return refuse(Reason::SnapshotTooOld, text);
+        }
+        Ok(Ok(Box::new(view)))
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.revision
+    }
+
+    /// Returns the request for those of a feed's keys that it can read, unless that is all of them.
+    pub fn narrow(&self, request: &Changes) -> Option<Changes> {
+        let end =
+            self.keys.high.key().filter(|end| request.scan.to.as_deref().is_none_or(|to| end[..] < *to))?;
+        let mut narrowed = request.clone();
+        narrowed.scan.to = Some(end.clone().into());
+        narrowed.steps.retain(|(low, _)| low[..] < end[..]);
+        Some(narrowed)
+    }
+
     /// Returns the node's keys around `point` that can be read.
     fn keys_of(&self, node: &Node, point: Point<'_>) -> Option<Fences> {
         let assumed = planted!(SnapshotNeedsNoVoucher).then(|| node.fences().clone());

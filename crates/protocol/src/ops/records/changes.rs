@@ -127,17 +127,24 @@ fn read_part(
     if bounds.newest < since {
         return Ok((part.high, 1));
     }
+    let has_changed_since_snapshot =
+        reader.view.as_ref().is_some_and(|view| node.last_change() > view.revision());
+    let rows = room.rows;
+    let read_leaf = |part: &mut Fences, reader: &mut Reader<'_>| {
+        let (_, fences, records) = reader.part(Point::At(low), rows, request.scan.to.as_deref())?;
+        part.high = part.high.clone().min(fences.high.clone());
+        Ok(records.clone())
+    };
+    // The notes then have later deletes too, which may hide earlier ones. They are taken for changes, and the records say what was there.
+    let past = has_changed_since_snapshot.then(|| read_leaf(&mut part, reader)).transpose()?;
     // A reader that has seen nothing has nothing to delete.
     let is_erased = since > Revision::NONE && bounds.erased >= since && !planted!(FeedIgnoresDeletes);
     let mut replaced = if is_erased { deleted_since(since, &mut part, notes, room) } else { Vec::new() };
     let has_range = replaced.iter().any(|keys| keys.only_key().is_none());
-    let records = match reader.changed_since(Point::At(low), if has_range { Revision::NONE } else { since }) {
+    let least = if has_range { Revision::NONE } else { since };
+    let records = match past.map_or_else(|| reader.changed_since(Point::At(low), least), Ok) {
         // The damage may be in another leaf of the segment.
-        Err(Miss::Unread(Unread::Damaged(_))) => {
-            let (_, fences, records) = reader.part(Point::At(low), room.rows, request.scan.to.as_deref())?;
-            part.high = part.high.min(fences.high.clone());
-            records.clone()
-        }
+        Err(Miss::Unread(Unread::Damaged(_))) => read_leaf(&mut part, reader)?,
         records => records?,
     };
     // A key that has been put again is only that.

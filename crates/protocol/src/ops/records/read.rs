@@ -31,7 +31,7 @@ pub struct Reader<'a> {
     /// A leaf that no later entry has changed is unlikely to be changed while a reply refers to it.
     quiet_since: Index,
     /// It is set if the read is at a snapshot.
-    pub(super) view: Option<Box<View>>,
+    pub view: Option<Box<View>>,
 }
 
 impl<'a> Reader<'a> {

@@ -10,14 +10,22 @@ use crate::state::{Cause, GroupMeta, RemovalNotes};
 const SHARE_OF_A_PAGE: usize = 8;
 
 /// Adds its removals to a page that has just been read, and ends it earlier if they are too many. One that `is_from_tail`
-/// replaces just the keys that were deleted.
-pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, ledger: &GroupMeta) {
+/// replaces just the keys that were deleted. The page shows the records as of the revision `up_to`.
+pub fn explain(
+    page: &mut ChangePage,
+    request: &Changes,
+    up_to: Revision,
+    is_from_tail: bool,
+    ledger: &GroupMeta,
+) {
     let (notes, whole) =
         (&ledger.ext.removals, page.covered(&Fences::new(&request.scan.from, request.scan.to.as_deref())));
     let mut keys = whole.clone();
     let causes = [Cause::RangeDelete, Cause::Delete, Cause::Expiry, Cause::GiveUp].map(|cause| match cause {
         Cause::RangeDelete | Cause::Delete if is_from_tail => Vec::new(),
-        _ => unseen(cause, &mut keys, request, notes),
+        Cause::RangeDelete | Cause::Delete => unseen(cause, &mut keys, request, up_to, notes),
+        // These only keep a reader from taking a record for deleted, and a note may stand for earlier ones too.
+        _ => unseen(cause, &mut keys, request, Revision(u64::MAX), notes),
     });
     let clip =
         |ranges: &Vec<Fences>| Vec::from_iter(ranges.iter().filter_map(|range| range.intersect(&keys)));
@@ -57,10 +65,16 @@ pub fn explain(page: &mut ChangePage, request: &Changes, is_from_tail: bool, led
 }
 
 /// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be.
-fn unseen(cause: Cause, keys: &mut Fences, request: &Changes, notes: &RemovalNotes) -> Vec<Fences> {
+fn unseen(
+    cause: Cause,
+    keys: &mut Fences,
+    request: &Changes,
+    up_to: Revision,
+    notes: &RemovalNotes,
+) -> Vec<Fences> {
     let (mut ranges, mut bytes) = (Vec::new(), 0);
     for (step, since) in steps(&keys.clone(), request) {
-        for (range, _) in notes.since(cause, &step, since) {
+        for (range, _) in notes.since(cause, &step, since).filter(|&(_, revision)| revision <= up_to) {
             if bytes > request.scan.byte_limit() / SHARE_OF_A_PAGE {
                 keys.high = High::Key(range.low);
                 return ranges;

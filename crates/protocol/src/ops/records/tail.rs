@@ -167,11 +167,13 @@ impl Tail {
         self.blocks.back_mut().expect("there was one before the write")
     }
 
-    /// Returns the page for `request`, if the group serves its first key and all that the reader lacks is here.
+    /// Returns the page for `request`, if the group serves its first key and all that the reader lacks is here. It leaves out what
+    /// comes after the revision `up_to`.
     pub fn read<'a>(
         &'a mut self,
         request: &Changes,
         source: Source,
+        up_to: Revision,
         nodes: &Nodes,
         now: Time,
     ) -> Option<ChangePage> {
@@ -185,7 +187,8 @@ impl Tail {
         }
         self.looked_at += self.slots_since(least, &keys).map(|(_, slots)| slots.len()).sum::<usize>();
         let is_unseen = |change: &Record<'_>| {
-            change.revision >= request.least_unseen(change.key) || planted!(FeedIgnoresSteps)
+            (change.revision >= request.least_unseen(change.key) || planted!(FeedIgnoresSteps))
+                && change.revision <= up_to
         };
         let mut changes: Vec<_> = self.since(least, &keys).filter(is_unseen).collect();
         let order = |change: &Record<'a>| (change.key, Reverse(change.revision));
@@ -325,7 +328,7 @@ mod tests {
             let request = Changes::since(Scan::of(&keys), since);
             let epoch = Epoch { cluster: 1, recovery: 0 };
             let source = Source { group: FIRST_GROUP, epoch, last_revision: Revision(last) };
-            if let Some(page) = tail.read(&request, source, &state.nodes, Time::ZERO) {
+            if let Some(page) = tail.read(&request, source, Revision(last), &state.nodes, Time::ZERO) {
                 let covered = page.covered(&keys);
                 let expected = latest.iter().filter(|&(key, &(at, _)): &(&Vec<u8>, &(Revision, bool))| {
                     covered.contains(key) && at >= since
