@@ -73,9 +73,9 @@ impl Role {
         matches!(self, Role::Machine | Role::Proxy(_))
     }
 
-    fn is_add_only(&self, write: &Write, addressing: Addressing<'_>) -> bool {
+    fn is_add_only(&self, keys: Keys<'_>, addressing: Addressing<'_>) -> bool {
         matches!(self, Role::Scanner(grant) | Role::Proxy(grant) if grant.rights == WriteRights::AddOnly)
-            || matches!(self, Role::App(grants) if grants.only_adds(write.declaration().keys, addressing))
+            || matches!(self, Role::App(grants) if grants.only_adds(keys, addressing))
     }
 
     /// Gives a put without a condition the one under which an add-only role may make it. So its program needs no change.
@@ -86,14 +86,11 @@ impl Role {
         {
             op.end_by(RESERVED_START);
         }
-        if let Op::Write { write, .. } = op
-            && self.is_add_only(write, addressing)
-            && let Write::Atomic(atomic) = write
-        {
-            atomic.restrict_to_adding();
+        if let Op::Write { write: Write::Atomic(atomic), .. } = op {
+            atomic.restrict_to_adding(|key| self.is_add_only(Keys::One(key), addressing));
         }
         if let Op::Write { write, .. } = op
-            && self.is_add_only(write, addressing)
+            && self.is_add_only(write.declaration().keys, addressing)
             && let (Keys::One(key), Some(value), None) =
                 (write.declaration().keys, write.value(), write.condition())
         {
@@ -179,6 +176,11 @@ impl Role {
                 (_, Ok(AdminRequest::Tables(Some(_)))) => Err(ONLY_DEFAULT),
                 _ => Err("may not inspect or operate the cluster"),
             },
+            (Role::App(grants), Op::Write { write: Write::Atomic(atomic), .. }) => {
+                atomic.steps().try_for_each(|step| {
+                    grants.permit(step.access(), Keys::One(&atomic.packed().slice_ref(step.key)), addressing)
+                })
+            }
             (Role::App(grants), op) => grants.permit(access, op.declaration().keys, addressing),
 
             (Role::Scanner(grant) | Role::Proxy(grant), op) => {

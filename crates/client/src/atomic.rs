@@ -1,7 +1,7 @@
 //! Writes of several keys of one partition, which are made all together or not at all.
 
 use bytes::Bytes;
-use rightlink_wire::{Atomic, Condition, Op, Revision, Seen, Step, Write, split_table};
+use rightlink_wire::{Atomic, Condition, Op, Revision, Seen, Step, Write};
 
 use crate::{Client, Error, KeyAnswer};
 
@@ -21,18 +21,23 @@ impl Client {
     pub async fn atomic(&self, steps: impl IntoIterator<Item = Step>) -> Result<AtomicOutcome, Error> {
         let atomic = Atomic::new(steps).map_err(Error::invalid)?;
         let write = Write::Atomic(Box::new(atomic.clone()));
-        match self.pass_on(Op::Write { id: None, write }, Seen::default()).await? {
-            KeyAnswer { revision: Some(revision), .. } => Ok(AtomicOutcome::Written(revision)),
-            KeyAnswer { is_written: true, .. } => {
-                Err(Error::Unknown { reason: "the write was made, but its revision is forgotten".into() })
-            }
-            KeyAnswer { unmet_step, .. } => {
-                let step = unmet_step.and_then(|step| atomic.steps().nth(step.into()));
-                let failed = step.and_then(|step| Some((split_table(step.key).1, step.condition?)));
-                let (key, condition) =
-                    failed.ok_or_else(|| Error::unanswered("a condition failed, but which is forgotten"))?;
-                Ok(AtomicOutcome::ConditionFailed { key: Bytes::copy_from_slice(key), condition })
-            }
+        AtomicOutcome::of(&atomic, &self.pass_on(Op::Write { id: None, write }, Seen::default()).await?)
+    }
+}
+
+impl AtomicOutcome {
+    /// Reads the answer to a write that was [passed on](Client::pass_on).
+    #[doc(hidden)]
+    pub fn of(atomic: &Atomic, answer: &KeyAnswer) -> Result<AtomicOutcome, Error> {
+        if answer.is_written {
+            let forgotten =
+                || Error::Unknown { reason: "the write was made, but its revision is forgotten".into() };
+            return answer.revision.map(AtomicOutcome::Written).ok_or_else(forgotten);
         }
+        let step = answer.unmet_step.and_then(|step| atomic.steps().nth(step.into()));
+        let (key, condition) = step
+            .and_then(|step| Some((step.key, step.condition?)))
+            .ok_or_else(|| Error::unanswered("a condition failed, but which is forgotten"))?;
+        Ok(AtomicOutcome::ConditionFailed { key: atomic.packed().slice_ref(key), condition })
     }
 }

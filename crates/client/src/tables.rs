@@ -83,16 +83,16 @@ impl KeySpace {
     #[inline]
     pub fn enter(&self, op: &mut Op) -> Result<(), Error> {
         let Some(table) = self.table() else { return Ok(()) };
-        match op.declaration().keys {
-            Keys::One(key) if key.len() > MAX_TABLE_KEY_BYTES => {
-                let bytes = key.len();
-                Err(Error::invalid(format!(
-                    "the key has {bytes} bytes, and the limit in a table is {MAX_TABLE_KEY_BYTES}"
-                )))
-            }
-            _ if matches!(op, Op::Where(_)) => {
-                Err(Error::invalid("only the default table has a parcel index".into()))
-            }
+        let bytes = match op.declaration().keys {
+            Keys::One(key) => key.len(),
+            Keys::Steps(atomic) => atomic.keys().map(<[u8]>::len).max().unwrap_or_default(),
+            _ => 0,
+        };
+        match op {
+            _ if bytes > MAX_TABLE_KEY_BYTES => Err(Error::invalid(format!(
+                "the key has {bytes} bytes, and the limit in a table is {MAX_TABLE_KEY_BYTES}"
+            ))),
+            Op::Where(_) => Err(Error::invalid("only the default table has a parcel index".into())),
             _ => {
                 op.enter(table.id);
                 Ok(())

@@ -73,6 +73,11 @@ impl Teller {
         })
     }
 
+    /// Returns the keys of all the partitions of this generation.
+    pub fn keys_of(generation: u64) -> Fences {
+        Fences::new(&key_in(generation, 0, ""), Some(&key_in(generation, PARTITIONS, "")))
+    }
+
     /// Returns the key of some account.
     pub fn any_key(generation: u64, rng: &mut Rng) -> Bytes {
         key_in(generation, rng.u8(..PARTITIONS), &format!("{:02}.", rng.u8(..ACCOUNTS)))

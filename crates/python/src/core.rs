@@ -8,7 +8,8 @@ use bytes::Bytes;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rightlink_client::{
-    Client, ClusterAddress, ClusterId, Condition, Error, Grouping, Revision, ScanRange, Selection,
+    AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Grouping,
+    Revision, ScanRange, Selection,
 };
 
 use crate::call::{Call, Output};
@@ -55,6 +56,24 @@ impl Selected {
         let depots = depots.map_err(|reason| raise(Error::Invalid { reason }))?;
         let keys = Selection::between(&start.unwrap_or_default().0, end.as_ref().map(|end| &end.0[..]));
         Ok(Some(Selection { depots, since, until, ..keys }))
+    }
+}
+
+/// The package's `Step`: a key, a value, whether it only checks, and the revision that it requires, with zero for no record.
+#[derive(FromPyObject)]
+struct Step(Data, Option<Data>, bool, Option<u64>);
+
+impl From<Step> for AtomicStep {
+    fn from(Step(key, value, only_checks, required): Step) -> AtomicStep {
+        let action = match value {
+            Some(value) => AtomicAction::Put(value.0),
+            None if only_checks => AtomicAction::Check,
+            None => AtomicAction::Delete,
+        };
+        let condition = |required| {
+            if required == 0 { Condition::Absent } else { Condition::Revision(Revision(required)) }
+        };
+        AtomicStep { key: key.0, action, condition: required.map(condition) }
     }
 }
 
@@ -200,6 +219,16 @@ impl Core {
 
     fn delete_if(&self, key: Data, revision: u64) -> PyResult<Call> {
         self.write(async move |on| on.client.delete_if(key.0, Condition::Revision(Revision(revision))).await)
+    }
+
+    /// Returns the new revision, or else zero and a key whose condition failed.
+    fn atomic(&self, steps: Vec<Step>) -> PyResult<Call> {
+        self.write(async |on| {
+            Ok(match on.client.atomic(steps.into_iter().map(Into::into)).await? {
+                AtomicOutcome::Written(revision) => (revision.0, None),
+                AtomicOutcome::ConditionFailed { key, .. } => (0, Some(key)),
+            })
+        })
     }
 
     fn delete_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {

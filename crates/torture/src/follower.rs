@@ -39,12 +39,12 @@ struct Reader {
 }
 
 impl Follower {
-    pub fn start(recorder: &Recorder, stopwatch: &Stopwatch) -> Result<Follower> {
+    pub fn start(keys: &Fences, recorder: &Recorder, stopwatch: &Stopwatch) -> Result<Follower> {
         let mut reader = Reader {
             driver: recorder.connect_unrecorded(TIMEOUT, Share { clients: 1, threads: 1 })?,
             recorder: recorder.clone(),
             stopwatch: stopwatch.clone(),
-            cursor: Cursor::new(b"", None),
+            cursor: Cursor::new(&keys.low, keys.high.key().map(|high| &high[..])),
             copy: FeedCopy::default(),
             pages: 0,
         };

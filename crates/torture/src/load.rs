@@ -8,7 +8,7 @@ use rightlink_bench::{Args, BenchError, Report, Share, run_with};
 
 use crate::latecomers::{self, Relay};
 use crate::recorder::Recorder;
-use crate::{contention, turnover};
+use crate::{bank, contention, turnover};
 
 const STANDARD_CLIENTS: usize = 200;
 const STANDARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,6 +43,12 @@ impl Load {
                 contention::run(driver, seed.wrapping_add(index), rate, duration, conditional)
             }));
         }
+        for (index, timeout) in (1..).zip(CONTENDED_TIMEOUTS) {
+            let driver = recorder.connect(timeout, Share { clients: bank::CLIENTS, threads: 1 })?;
+            contended.push(thread::spawn(move || bank::run(driver, seed.wrapping_add(index), duration)));
+        }
+        let auditor = recorder.connect(STANDARD_TIMEOUT, Share { clients: 1, threads: 1 })?;
+        contended.push(thread::spawn(move || bank::audit(auditor, duration)));
         let share = Share { clients: turnover::CLIENTS, threads: 1 };
         let (driver, ours) = (recorder.connect(STANDARD_TIMEOUT, share)?, recorder.clone());
         contended.push(thread::spawn(move || turnover::run(driver, &ours, seed, duration)));

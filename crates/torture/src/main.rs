@@ -5,6 +5,7 @@
 //! clients go through `proxies`, those are harmed at the same time.
 //! Then all is healed, and `verdict` decides whether the promises held.
 
+mod bank;
 mod census;
 mod cluster;
 mod contention;
@@ -144,12 +145,14 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
 fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Option<&Network>) -> Result<()> {
     cluster.found(stopwatch)?;
     turnover::switch_on(cluster)?;
+    bank::open(cluster)?;
     let recorder = Recorder::new(cluster.id()?, cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let mut proxies = args.proxies.map(|count| Proxies::start(cluster, count, stopwatch)).transpose()?;
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
     let clients = recorder.knowing(addresses);
     let sound_proxy = (!args.disaster).then(|| Proxies::start(cluster, 1, stopwatch)).transpose()?;
-    let follower = Follower::start(&clients, stopwatch)?;
+    let [follower, bank_follower] = verdict::tables().map(|keys| Follower::start(&keys, &clients, stopwatch));
+    let followers = [follower?, bank_follower?];
     let mut load = Load::start(&clients, args.seed, args.rate, args.duration, args.hot)?;
     for proxy in sound_proxy.iter().flat_map(Proxies::addresses) {
         load.add_latecomers(&recorder, &proxy, args.seed)?;
@@ -181,7 +184,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let survived = survived
         .and_then(|()| load.finish())
         .and_then(|()| verdict::recover(cluster, &recorder, excusable_delay, stopwatch))
-        .and_then(|()| follower.finish());
+        .and_then(|()| followers.into_iter().try_for_each(Follower::finish));
 
     // A wrong answer is the worse news, and may be the cause of the other, so look for one in any case.
     stopwatch.sleep(Duration::ZERO)?;

@@ -9,7 +9,7 @@ use rightlink_bench::{ClusterDriver, Completion, Driver, Failed, Share, Ticket};
 use rightlink_client::{Binding, ClusterId, Credentials};
 use rightlink_history::{Ending, FeedCopy, History, Timing};
 use rightlink_tree::Fences;
-use rightlink_wire::Op;
+use rightlink_wire::{Op, RESERVED_START, Scope};
 
 use crate::stopwatch::Stopwatch;
 
@@ -120,7 +120,12 @@ impl Driver for RecordingDriver {
     fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
         let invoked = self.recorder.stopwatch.micros();
         let timing = Timing { client: self.first_client + client as u32, invoked, completed: invoked };
-        self.recorder.lock().under_way.insert((self.number, ticket), (timing, op.clone(), now));
+        let mut meant = op.clone();
+        // A range that has no end stops with the default table.
+        if Scope::implied_by(&op) == Scope::Default {
+            meant.end_by(RESERVED_START);
+        }
+        self.recorder.lock().under_way.insert((self.number, ticket), (timing, meant, now));
         self.inner.submit(now, client, ticket, op);
     }
 

@@ -6,9 +6,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use bytes::Bytes;
 use rightlink_bench::{Driver, Share, Ticket};
-use rightlink_wire::{Op, Outcome, Scan, Write};
+use rightlink_history::BANK;
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Outcome, RESERVED_START, Scan, Write};
 
 use crate::census::Census;
 use crate::cluster::Cluster;
@@ -20,6 +21,11 @@ pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// How many rows apart the read-back tries a write.
 const PAGE_ROWS: u32 = 500;
+
+/// Returns the keys of each table that the run uses.
+pub fn tables() -> [Fences; 2] {
+    [Fences::new(b"", Some(RESERVED_START)), BANK.keys()]
+}
 
 pub fn await_whole(cluster: &Cluster, stopwatch: &Stopwatch) -> Result<()> {
     let outcome = stopwatch.retry(RECOVERY_PATIENCE, || match cluster.require_all_running() {
@@ -43,8 +49,8 @@ pub fn recover(
     await_whole(cluster, stopwatch)?;
     turnover::await_expiry(cluster, excusable_delay, stopwatch)?;
     let mut driver = recorder.connect(TIMEOUT, Share { clients: 1, threads: 1 })?;
-    for reverse in [false, true] {
-        let mut scan = Scan { from: Bytes::new(), to: None, reverse, max_rows: PAGE_ROWS, max_bytes: 0 };
+    for (keys, reverse) in tables().into_iter().flat_map(|keys| [(keys.clone(), false), (keys, true)]) {
+        let mut scan = Scan { reverse, max_rows: PAGE_ROWS, ..Scan::of(&keys) };
         let (mut rows, mut progressed) = (0, Instant::now());
         loop {
             stopwatch.sleep(Duration::ZERO)?;

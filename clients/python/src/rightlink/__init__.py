@@ -9,6 +9,7 @@
             print(key.time, key.parcel, value)
 """
 
+from ._atomic import Step
 from ._client import AsyncClient, Client
 from ._errors import (
     ConditionFailed,
@@ -55,6 +56,7 @@ __all__ = [
     "SnapshotGap",
     "SnapshotTooOld",
     "StaleCursor",
+    "Step",
     "Update",
     "Whereabouts",
 ]

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 from typing import TypeVar
 
-from . import _feed, _parcels, _records, _selection, _snapshots, _tables
+from . import _atomic, _feed, _parcels, _records, _selection, _snapshots, _tables
 from ._handle import Handle
 from ._native import Call
 from ._waiting import Waiter, awaited, blocking
@@ -32,6 +32,7 @@ class Client(Handle):
     put_many = blocking(_records.put_many)
     delete_many = blocking(_records.delete_many)
     delete_range = blocking(_records.delete_range)
+    atomic = blocking(_atomic.atomic)
     where = blocking(_parcels.where)
     count = blocking(_selection.count)
     count_by_depot = blocking(_selection.count_by_depot)
@@ -73,6 +74,7 @@ class AsyncClient(Handle):
     put_many = _records.put_many
     delete_many = _records.delete_many
     delete_range = _records.delete_range
+    atomic = _atomic.atomic
     where = _parcels.where
     count = _selection.count
     count_by_depot = _selection.count_by_depot

@@ -42,6 +42,8 @@ class Denied(Refused):
 class ConditionFailed(Refused):
     """The key had a record although the write required none, or did not have the required revision."""
 
+    key: bytes
+
 
 class RolledBack(Refused):
     """The key's group lacks changes that it had confirmed to this client, or to the machine or proxy that it asked."""

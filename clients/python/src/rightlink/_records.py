@@ -63,7 +63,7 @@ async def put(client: Handle, key: bytes, value: bytes, *, if_absent: bool = Fal
         return await client._finish(client._core.put(key, value))
     required = None if if_absent else revision_of(if_revision)
     if (revision := await client._finish(client._core.put_if(key, value, required))) is None:
-        raise condition_failed(required)
+        raise condition_failed(key, required)
     return revision
 
 
@@ -79,7 +79,7 @@ async def delete(client: Handle, key: bytes, *, if_revision: int | None = None) 
     if if_revision is None:
         await client._finish(client._core.delete(key))
     elif not await client._finish(client._core.delete_if(key, revision_of(if_revision))):
-        raise condition_failed(if_revision)
+        raise condition_failed(key, if_revision)
 
 
 async def delete_many(client: Handle, keys: Iterable[bytes]) -> None:
@@ -101,9 +101,11 @@ def revision_of(number: int | None) -> int:
     return revision
 
 
-def condition_failed(required_revision: int | None) -> ConditionFailed:
+def condition_failed(key: bytes, required_revision: int | None) -> ConditionFailed:
     finding = "a record" if required_revision is None else f"no record with revision {required_revision}"
-    return ConditionFailed(f"the key has {finding}. Nothing was changed.")
+    failure = ConditionFailed(f"the key {key!r} has {finding}. Nothing was changed.")
+    failure.key = key
+    return failure
 
 
 def raise_if_any(failures: list[tuple[bytes, Error]]) -> None:

@@ -1,6 +1,7 @@
 //! The commands. Their comments here are their help.
 
 mod accept_loss;
+mod atomic;
 mod audit;
 mod backup;
 mod bench;
@@ -78,6 +79,13 @@ pub enum Command {
     ///
     /// For a range, it first shows what it would remove, and asks.
     Delete(delete::Args),
+    /// Put, delete and check several keys of one partition, all together or not at all
+    ///
+    /// It reads up to 1,000 steps from standard input, as JSON lines. The table must have been created with --atomic,
+    /// and the keys must agree up to their first slash. If a condition fails, it changes nothing, names the key and
+    /// exits with 1.
+    #[command(after_help = atomic::EXAMPLE)]
+    Atomic(atomic::Args),
     /// Print records in key order
     ///
     /// Every key that was acknowledged before the scan began is printed once. A scan that meets a refused
@@ -215,6 +223,7 @@ impl Command {
             Command::Put(args) => block_on(put::run(target, args)),
             Command::Get(args) => block_on(get::run(target, args)),
             Command::Delete(args) => block_on(delete::run(target, args)),
+            Command::Atomic(args) => block_on(atomic::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
             Command::Count(args) => block_on(count::run(target, args)),
             Command::Snapshot(args) => block_on(snapshot::run(target, args)),

@@ -4,6 +4,7 @@
 //! is removed when the test ends, however it ends.
 
 mod access;
+mod atomic;
 mod back_pressure;
 mod backup;
 mod backup_claims;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use rightlink_access::{Addressing, Identity, UNINFORMED};
-use rightlink_client::{Client, Error, FailureKind};
+use rightlink_client::{Client, Error, FailureKind, KeyAnswer};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::{DEFAULT_TABLE, Nonce, Op, Reading, Run, Stamp, Write};
 use tonic::Request;
@@ -89,8 +89,21 @@ impl Caller {
     /// Begins a lookup, a put or a delete.
     pub fn begin(
         &self,
-        Asked { mut op, seen, deadline, nonce }: Asked,
+        asked: Asked,
     ) -> Result<impl Future<Output = Result<OperationResult, Failure>> + use<>, Failure> {
+        Ok(self.pass_on(asked)?.map_ok(|answer| OperationResult {
+            failure: None,
+            value: answer.value,
+            revision: answer.revision.unwrap_or_default().0,
+            written: answer.is_written,
+            receipt: receipts::encode(answer.receipt),
+        }))
+    }
+
+    pub fn pass_on(
+        &self,
+        Asked { mut op, seen, deadline, nonce }: Asked,
+    ) -> Result<impl Future<Output = Result<KeyAnswer, Failure>> + use<>, Failure> {
         // A role that may only add gives its puts a condition, which is not the caller's.
         let needs_deadline = is_unconditional_write(&op);
         let client = self.admit(&mut op)?;
@@ -109,19 +122,14 @@ impl Caller {
             None => client.pass_on(op, seen),
         };
         let failure = if deadline.is_some() { Failure::of_dated_write } else { Failure::from };
-        Ok(call.map_err(failure).map_ok(|answer| OperationResult {
-            failure: None,
-            value: answer.value,
-            revision: answer.revision.unwrap_or_default().0,
-            written: answer.is_written,
-            receipt: receipts::encode(answer.receipt),
-        }))
+        Ok(call.map_err(failure))
     }
 }
 
 fn is_unconditional_write(op: &Op) -> bool {
     match op {
         Op::Write { write: Write::Conditional(write), .. } => write.condition.is_none(),
+        Op::Write { write: Write::Atomic(write), .. } => write.steps().any(|step| step.condition.is_none()),
         Op::Write { .. } => true,
         _ => false,
     }

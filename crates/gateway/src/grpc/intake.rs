@@ -25,7 +25,7 @@ const OPERATION_BYTES: usize = 2048;
 /// gRPC puts a flag and a length before each message.
 const HEADER_BYTES: usize = 5;
 
-/// A `BatchRequest` whose operations take no memory.
+/// A `BatchRequest` or an `AtomicRequest` whose operations or steps take no memory.
 #[derive(Message)]
 struct Outline {
     #[prost(message, repeated, tag = "1")]
@@ -63,19 +63,21 @@ pub async fn read(request: &mut Request) -> Result<usize, Failure> {
     // Or it broke off, and then nobody is left to read the reason.
     let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {limit} bytes"));
     let body = to_bytes(body, limit).await.map_err(too_large)?;
-    if request.uri().path().ends_with("/Batch") {
+    let is_batch = request.uri().path().ends_with("/Batch");
+    if is_batch || request.uri().path().ends_with("/Atomic") {
+        let (name, parts) = if is_batch { ("batch", "operations") } else { ("atomic write", "steps") };
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
         let count = outline
-            .map_err(|_| Failure::invalid("the request is not one uncompressed batch"))?
+            .map_err(|_| Failure::invalid(format!("the request is not one uncompressed {name}")))?
             .operations
             .len();
         if count > MAX_OPERATIONS {
             return Err(Failure::invalid(format!(
-                "the batch has {count} operations, and the limit is {MAX_OPERATIONS}"
+                "the {name} has {count} {parts}, and the limit is {MAX_OPERATIONS}"
             )));
         }
         let visitor: &Arc<Visitor> = request.extensions().get().expect("every request has its visitor");
-        if !visitor.bill.admit(count * OPERATION_BYTES) {
+        if is_batch && !visitor.bill.admit(count * OPERATION_BYTES) {
             return Err(Failure::over_allowance());
         }
     }

@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use rightlink_wire::{
-    Condition, Conditional, Nonce, Op, Reason, Revision, Seen, SessionId, Stamp, Write, WriteId, words,
+    Action, Atomic, Condition, Conditional, Nonce, Op, Reason, Revision, Seen, SessionId, Stamp, Step, Write,
+    WriteId, words,
 };
 
 use super::proto::condition::Test;
 use super::proto::operation::Request;
 use super::proto::{
-    self, DeleteIfRequest, DeleteRequest, Failure, GetRequest, Operation, PutIfRequest, PutRequest,
+    self, AtomicRequest, DeleteIfRequest, DeleteRequest, Failure, GetRequest, Operation, PutIfRequest,
+    PutRequest,
 };
 use super::receipts;
 
@@ -68,6 +70,24 @@ pub fn delete_if(
     let condition = Some(required(condition)?);
     let write = Write::Conditional(Conditional { key, value: None, condition, wants_revision: false });
     Asked::to_write(write, id, deadline, &receipts)
+}
+
+/// Returns the write too, by which its answer is read.
+pub fn atomic(
+    AtomicRequest { steps, id, deadline, receipts }: AtomicRequest,
+) -> Result<(Asked, Atomic), Failure> {
+    let step = |proto::Step { key, action, condition }| {
+        let action = match action {
+            Some(proto::step::Action::Put(value)) => Action::Put(value),
+            Some(proto::step::Action::Delete(true)) => Action::Delete,
+            Some(proto::step::Action::Check(true)) => Action::Check,
+            _ => return Err(Failure::invalid("a step needs `put`, or `delete` or `check` to be true")),
+        };
+        Ok(Step { key, action, condition: condition.map(Some).map(required).transpose()? })
+    };
+    let steps: Vec<Step> = steps.into_iter().map(step).collect::<Result<_, _>>()?;
+    let atomic = Atomic::new(steps).map_err(Failure::invalid)?;
+    Ok((Asked::to_write(Write::Atomic(Box::new(atomic.clone())), id, deadline, &receipts)?, atomic))
 }
 
 /// Reads a condition. One that was left out must not pass for none.

@@ -1,13 +1,14 @@
 //! The methods of `Store`.
 
 use futures_util::stream::{self, StreamExt};
+use rightlink_client::AtomicOutcome;
 use rightlink_wire::{Op, Reading};
 use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
 use super::failure::EARLIER_ATTEMPTS;
 use super::proto::*;
-use super::{batch, changes, operation, parcels, scan, selection, snapshots};
+use super::{batch, changes, operation, parcels, receipts, scan, selection, snapshots};
 
 type Reply<T> = Result<Response<T>, Status>;
 
@@ -54,6 +55,18 @@ impl store_server::Store for Service {
         let call = caller.begin(operation::delete_if(delete)?)?;
         let OperationResult { written, receipt, .. } = call.await?;
         Ok(Response::new(DeleteIfResponse { written, receipt }))
+    }
+
+    async fn atomic(&self, request: Request<AtomicRequest>) -> Reply<AtomicResponse> {
+        let (caller, request) = Caller::of(request).await?;
+        let (asked, atomic) = operation::atomic(request)?;
+        let answer = caller.pass_on(asked)?.await?;
+        let (revision, failed_key) = match AtomicOutcome::of(&atomic, &answer).map_err(Failure::from)? {
+            AtomicOutcome::Written(revision) => (revision.0, Default::default()),
+            AtomicOutcome::ConditionFailed { key, .. } => (0, key),
+        };
+        let receipt = receipts::encode(answer.receipt);
+        Ok(Response::new(AtomicResponse { written: answer.is_written, revision, failed_key, receipt }))
     }
 
     async fn scan(&self, request: Request<ScanRequest>) -> Reply<scan::Responses> {

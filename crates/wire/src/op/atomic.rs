@@ -52,6 +52,15 @@ impl<B: AsRef<[u8]>> Step<B> {
         if let Action::Put(value) = &self.action { Some(value.as_ref()) } else { None }
     }
 
+    /// Returns what it does to its key.
+    pub fn access(&self) -> Access {
+        match (&self.action, self.condition) {
+            (Action::Check, _) => Access::Read,
+            (Action::Put(_), Some(Condition::Absent | Condition::AddsOnly)) => Access::Add,
+            (Action::Put(_) | Action::Delete, _) => Access::Replace,
+        }
+    }
+
     fn pack_into(&self, out: &mut Vec<u8>) {
         let (condition, revision) = match self.condition {
             None => (0, Revision::NONE),
@@ -169,11 +178,17 @@ impl Atomic {
         self.has_condition
     }
 
-    /// Gives each put that has no condition the one under which an add-only role may make it.
-    pub fn restrict_to_adding(&mut self) {
+    /// Gives each put that has no condition the one under which a role may make it that `only_adds` to its key.
+    pub fn restrict_to_adding(&mut self, only_adds: impl Fn(&Bytes) -> bool) {
+        let is_restricted = |step: &Step<&[u8]>| {
+            step.condition.is_none() && step.value().is_some() && only_adds(&self.packed.slice_ref(step.key))
+        };
+        if !self.steps().any(|step| is_restricted(&step)) {
+            return;
+        }
         let mut packed = Vec::with_capacity(self.packed.len());
         for step in self.steps() {
-            let condition = step.condition.or(step.value().map(|_| Condition::AddsOnly));
+            let condition = step.condition.or(is_restricted(&step).then_some(Condition::AddsOnly));
             Step { condition, ..step }.pack_into(&mut packed);
         }
         *self = Bytes::from(packed).try_into().expect("it has the same steps");
@@ -241,10 +256,7 @@ impl TryFrom<Bytes> for Atomic {
             let step = Step::take_from(&mut rest).ok_or("a step is malformed")?;
             ends = Some((ends.map_or(step.key, |(first, _)| first), step.key));
             has_condition |= step.condition.is_some();
-            only_adds &= matches!(
-                (step.action, step.condition),
-                (Action::Check, _) | (Action::Put(_), Some(Condition::Absent | Condition::AddsOnly))
-            );
+            only_adds &= step.access() != Access::Replace;
         }
         let (first, last) = ends.ok_or("an atomic write has no step")?;
         let (first_key, last_key) = (packed.slice_ref(first), packed.slice_ref(last));
@@ -330,7 +342,7 @@ mod tests {
     fn only_a_write_that_can_destroy_nothing_passes_for_an_addition() {
         let access = |step: Step| {
             let mut atomic = Atomic::new([Step::check(key("1/a"), Condition::Absent), step]).unwrap();
-            atomic.restrict_to_adding();
+            atomic.restrict_to_adding(|_| true);
             atomic.declaration().access
         };
         assert_eq!(access(Step::put(key("1/b"), "v")), Access::Add);

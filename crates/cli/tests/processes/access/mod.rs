@@ -1,6 +1,7 @@
 //! Attacks on a cluster with TLS, by callers who skip every courtesy of the real clients.
 
 mod add_only;
+mod atomic;
 mod audit;
 mod changes;
 mod deadlines;
