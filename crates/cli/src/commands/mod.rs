@@ -28,6 +28,7 @@ mod put;
 mod release;
 mod remains;
 mod restore;
+mod rewind;
 mod scan;
 mod set;
 mod snapshot;
@@ -136,12 +137,19 @@ pub enum Command {
     /// It waits for a range that is down, unless --partial is given.
     ///
     /// --incremental and --follow add links with what has changed since, and `restore --at` goes back to any of them.
+    /// Each increment is read at a snapshot, and so is a consistent point. A cluster with atomic tables gets one at once.
     Backup(backup::Args),
     /// Fill a cluster of any size from a backup
     ///
     /// It first reads the whole backup, and changes nothing if any of it is damaged or missing, or if the cluster
     /// holds other records. If it is interrupted, the same command writes the rest.
     Restore(restore::Args),
+    /// Bring back the records that have been deleted since a snapshot
+    ///
+    /// It first counts what has changed, and asks. It leaves every record that has been written since, unless
+    /// --revert-writes is given, and any key that changes while it runs. If it is interrupted, run it again.
+    #[command(after_help = rewind::EXAMPLE)]
+    Rewind(rewind::Args),
     /// Stop keeping expired records for a backup that will not be continued
     Release(release::Args),
     /// Remove a depot's records from before a time
@@ -232,6 +240,7 @@ impl Command {
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),
+            Command::Rewind(args) => block_on(rewind::run(target, args)),
             Command::Release(args) => block_on(release::run(target, args)),
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),

@@ -52,6 +52,7 @@ mod reboots;
 mod receipts;
 mod recovery;
 mod repair;
+mod rewind;
 mod settings;
 mod shards;
 mod slow_links;
