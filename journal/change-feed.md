@@ -18,7 +18,7 @@ Only the last was built. The others were rejected on paper.
 ## The design
 
 A page covers some neighbouring keys of one group at one moment, and gives that group's counter plus one. Every later change of those keys has at least that revision, in any group, since a handoff carries the counter.
-A leaf whose newest revision is older is skipped unread. A leaf with a newer removal is sent whole, as a range to replace.
+A leaf whose newest revision is older is skipped unread. A leaf with a newer removal was sent whole, as a range to replace, until [the notes of removals were used](feed-at-a-snapshot.md).
 
 - **A cursor maps ranges to the least revision not yet seen.** Zero therefore means everything, including the records of format 7, which have revision zero.
 - **A request carries up to 33 pieces of the cursor,** and its page makes them one. With one revision for each request, the pieces that a long first read leaves under load would never join again.

@@ -66,6 +66,9 @@ pub struct Link {
     pub revocations: Revocations,
     #[serde(skip)]
     pub tables: Option<Tables>,
+    /// It ends a pass that was read at a snapshot, so the backup then has the records of one moment, and no part of an atomic write.
+    #[serde(skip)]
+    pub is_consistent: bool,
 }
 
 impl Link {
@@ -90,6 +93,7 @@ impl Link {
             exceptions,
             revocations,
             tables,
+            is_consistent: false,
         }
     }
 
@@ -111,6 +115,7 @@ impl Link {
                 self.exceptions,
                 &self.revocations,
                 &self.tables,
+                self.is_consistent,
             ),
             archive.cipher.as_ref(),
         )
@@ -305,14 +310,23 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, _, reported, exceptions, revocations, tables)): (
+        let (link, (causes, watch, _, reported, exceptions, revocations, tables, is_consistent)): (
             Link,
-            (_, _, Unused, _, _, _, _),
+            (_, _, Unused, _, _, _, _, _),
         ) = file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
         is_ours
-            .then_some(Link { causes, watch, reported, exceptions, revocations, tables, ..link })
+            .then_some(Link {
+                causes,
+                watch,
+                reported,
+                exceptions,
+                revocations,
+                tables,
+                is_consistent,
+                ..link
+            })
             .ok_or(Flaw::Swapped)
     }
 

@@ -87,6 +87,7 @@ mod tests {
             exceptions: None,
             revocations: Default::default(),
             tables: None,
+            is_consistent: false,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

@@ -232,12 +232,21 @@ impl Stack {
 pub struct Claim {
     pub point: Point,
     exceptions: Exceptions,
+    /// All its records are those of one moment.
+    is_consistent: bool,
+    may_have_part_of_atomic_write: bool,
 }
 
 impl Claim {
     pub fn of(link: &Link) -> Claim {
         let inexact = Exceptions { dated_before: link.expired_before(), has_given_up: false };
-        Claim { point: link.point, exceptions: link.exceptions.unwrap_or(inexact) }
+        let has_atomic_table = link.tables.as_ref().is_some_and(|tables| tables.catalogue.has_atomic());
+        Claim {
+            point: link.point,
+            exceptions: link.exceptions.unwrap_or(inexact),
+            is_consistent: link.is_consistent,
+            may_have_part_of_atomic_write: has_atomic_table && !link.is_consistent,
+        }
     }
 
     /// Returns what holds of two shares together.
@@ -252,7 +261,10 @@ impl Claim {
             dated_before: ours.dated_before.max(theirs.dated_before),
             has_given_up: ours.has_given_up || theirs.has_given_up,
         };
-        Claim { point, exceptions }
+        // No partition lies in two shares.
+        let may_have_part_of_atomic_write =
+            self.may_have_part_of_atomic_write || other.may_have_part_of_atomic_write;
+        Claim { point, exceptions, is_consistent: false, may_have_part_of_atomic_write }
     }
 }
 
@@ -261,6 +273,11 @@ impl fmt::Display for Claim {
         let Point { complete_to, ended } = self.point;
         let [first, second] = [complete_to, ended + Duration::from_secs(1)].map(show_time);
         write!(f, "It has every write from before {first}, and none from after {second}.")?;
+        if self.is_consistent {
+            write!(f, " Its records are those of one moment.")?;
+        } else if self.may_have_part_of_atomic_write {
+            write!(f, " It was not read at a snapshot, so it may have a part of an atomic write.")?;
+        }
         if self.exceptions.has_given_up {
             write!(f, " Leaves that were given up are as the last increment before that found them.")?;
         }

@@ -109,3 +109,55 @@ async fn partitions_of_many_leaves_stay_whole_through_a_restore_a_drain_and_a_re
     }
     assert_eq!(cluster.check()["records"], 6000);
 }
+
+/// Returns the values of the first and the last key of each partition.
+fn ends(cluster: &Cluster) -> Vec<String> {
+    let records = cluster.run("scan --table loads").succeeds();
+    records
+        .lines()
+        .filter(|line| line.contains("/!") || line.contains("/~"))
+        .map(|line| line[4..].into())
+        .collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_point_of_a_backup_has_the_records_of_one_moment() {
+    let cluster = Cluster::up(3, "--leaf-records 16");
+    cluster.run("table create loads --key bytes --atomic").succeeds();
+    let client = cluster.client().await.table("loads").await.unwrap();
+    // Each round writes both ends of every partition, from left to right, and so much between them that no page has both.
+    let write_round = async |round: u64| {
+        for partition in 0..3 {
+            let ends = ["!", "~"].map(|end| AtomicStep::put(format!("{partition}/{end}"), round.to_string()));
+            let between = (0..6).map(|key| AtomicStep::put(format!("{partition}/{key}"), vec![b'x'; 60_000]));
+            assert!(matches!(client.atomic(between.chain(ends)).await.unwrap(), AtomicOutcome::Written(_)));
+        }
+    };
+    write_round(0).await;
+    let (dir, mut points) = (cluster.dir().join("backup"), Vec::new());
+    let backups = async {
+        for flag in ["", "--incremental", "--incremental", "--incremental"] {
+            let mut command = cluster.command(&format!("backup {} {flag}", dir.display()));
+            let report = tokio::task::spawn_blocking(move || run(&mut command, "")).await.unwrap().succeeds();
+            assert!(report.contains("those of one moment"), "{report}");
+            points.push(crate::backup_links::now());
+        }
+    };
+    let writes = async {
+        for round in 1.. {
+            write_round(round).await;
+        }
+    };
+    tokio::select! { () = backups => {}, () = writes => {} }
+
+    for point in points {
+        let copy = Cluster::up(1, "");
+        copy.run(&format!("restore {} --at {point}", dir.display())).succeeds();
+        let rounds = Vec::from_iter(ends(&copy).iter().map(|round| round.parse::<u64>().unwrap()));
+        let is_whole = rounds.len() == 6 && rounds.chunks(2).all(|ends| ends[0] == ends[1]);
+        assert!(
+            is_whole && rounds.is_sorted_by(|left, right| left >= right) && rounds[0] <= rounds[5] + 1,
+            "{rounds:?}"
+        );
+    }
+}

@@ -54,6 +54,10 @@ pub enum TableChange {
 
 impl Catalogue {
     /// Returns the tables in the order of their keys.
+    pub fn has_atomic(&self) -> bool {
+        self.iter().any(|table| table.id.kind().is_atomic)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Table> {
         self.tables.values()
     }

@@ -2,12 +2,15 @@
 //!
 //! A *pass* asks about each key once. If nothing was held back, the backup then has every write that was acknowledged before the
 //! pass began. A long pass is stored as several links, so an interrupted one loses little.
+//!
+//! A pass reads at a snapshot, so the backup then has exactly the records of that. It does without while a range is down, or if the
+//! snapshot's history is dropped, since the changes matter more.
 
 use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_access::Credentials;
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, ScanKey, Until, Update};
+use rightlink_client::{Client, Error, FailureKind, Reason, ScanKey, Until, Update};
 use rightlink_protocol::Format;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::Roster;
@@ -156,7 +159,10 @@ impl<'a> Linker<'a> {
                 self.has_asked_for_hold = true;
             }
             while whole_passes.len() <= 2 {
+                let follows_outage = !self.held_back.is_empty();
                 match self.pass(&client, Some(&progress)).await {
+                    // Only the next can be read at a snapshot.
+                    Ok(Pass::Whole) if follows_outage => {}
                     Ok(Pass::Whole) => break,
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
@@ -199,7 +205,32 @@ impl<'a> Linker<'a> {
         self.take_place()?;
         self.find_machines().await.map_err(Stop::ForGood)?;
         self.becomes_exact = self.has_asked_for_hold;
-        let (began, keys, origin) = (SystemTime::now(), self.tip.chain.keys.clone(), self.origin());
+        let began = SystemTime::now();
+        if self.roster.format() >= Format::V10
+            && self.held_back.is_empty()
+            && let Ok(at_snapshot) = client.at_own_snapshot(&self.tip.chain.keys).await
+        {
+            match self.read(&at_snapshot, began, true, progress).await {
+                Err(Stop::ForGood(Failure { why: Reason::SnapshotTooOld | Reason::SnapshotGap, .. })) => {}
+                Ok(Pass::Whole) => {
+                    at_snapshot.release_own_snapshot().await;
+                    return Ok(Pass::Whole);
+                }
+                other => return other,
+            }
+        }
+        self.read(client, began, false, progress).await
+    }
+
+    /// Reads and stores the changes of a pass.
+    async fn read(
+        &mut self,
+        client: &Client,
+        began: SystemTime,
+        is_at_snapshot: bool,
+        progress: Option<&Progress>,
+    ) -> std::result::Result<Pass, Stop> {
+        let (keys, origin) = (self.tip.chain.keys.clone(), self.origin());
         let refused = |error| Stop::ForGood(explain(origin, error));
         let to = keys.high.key().map(|high| &high[..]);
         let mut feed =
@@ -248,7 +279,9 @@ impl<'a> Linker<'a> {
         self.held_back = feed.held_back();
         let end = match outage {
             Some(_) if pages.is_empty() => None,
-            _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began)).await?,
+            _ => {
+                self.store(pages, feed.cursor(), outage.is_none().then_some((began, is_at_snapshot))).await?
+            }
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
     }
@@ -295,14 +328,15 @@ impl<'a> Linker<'a> {
     }
 
     /// Stores pages of one pass as the next link. The pass after it goes on at `cursor`. If they make the pass whole,
-    /// `complete_to` is when that began. It returns how the pass ends, if it cannot go on.
+    /// `whole` says when that began, and whether it was read at a snapshot. It returns how the pass ends, if it cannot go on.
     async fn store(
         &mut self,
         mut pages: Vec<ChangePage>,
         cursor: Vec<u8>,
-        complete_to: Option<SystemTime>,
+        whole: Option<(SystemTime, bool)>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
+        let (complete_to, is_consistent) = whole.unzip();
         self.is_outdated = true;
         self.find_machines().await.map_err(Stop::ForGood)?;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
@@ -315,6 +349,7 @@ impl<'a> Linker<'a> {
         let link = Link {
             revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
             tables: Tables::of(&self.roster).or_else(|| self.tip.link.tables.clone()),
+            is_consistent: is_consistent == Some(true),
             exceptions,
             origin,
             number: number + 1,

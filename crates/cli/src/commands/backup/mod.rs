@@ -12,6 +12,7 @@ mod reported;
 use indicatif::HumanBytes;
 use rightlink_census::Census;
 use rightlink_tree::Fences;
+use rightlink_wire::divides_partition;
 
 use self::full::{Found, FullCopy};
 use self::links::Linker;
@@ -72,7 +73,8 @@ pub fn run(target: &Target, args: Args) -> Result {
         let fleet = target.fleet()?;
         target.require_id(&fleet).await?;
         let census = Census::take(&fleet).await?;
-        let cuts = divide::cuts(&fleet, &census).await;
+        let mut cuts = divide::cuts(&fleet, &census).await;
+        cuts.retain(|cut| args.share.is_none() || !divides_partition(cut));
         Ok((census, cuts))
     })?;
     let continues = args.incremental || args.follow;
@@ -95,19 +97,21 @@ pub fn run(target: &Target, args: Args) -> Result {
         _ => full.begin_or_resume()?,
     };
     let (is_new, was_finished) = (matches!(found, Found::New(_)), matches!(found, Found::Finished));
+    // The full copy may have a part of an atomic write, which an increment completes.
+    let needs_no_link = is_new && !args.follow && !census.roster.tables().has_atomic();
     if let Found::New(manifest) | Found::Resumed(manifest) = found {
         let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
-        if !gaps.is_empty() || is_new && !continues {
+        if !gaps.is_empty() || needs_no_link && !continues {
             full.release(origin)?;
         }
         require_whole(origin, &parts, &gaps)?;
-        if is_new && !args.follow {
+        if needs_no_link {
             reporter.require_files()?;
             reporter.report(&target.fleet()?);
         }
         output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))?;
     }
-    if is_new && !args.follow {
+    if needs_no_link {
         return Ok(());
     }
     let mut linker = Linker::new(archive, target, &census, &crew)?;
