@@ -13,6 +13,7 @@ that the work began from.
 | [revisions](revisions.md) | A counter for each group, and conditions that the leader judges |
 | [atomic-writes](atomic-writes.md) | One log entry for the keys of a partition, which no handoff divides, and why writes across groups are left out |
 | [feed-at-a-snapshot](feed-at-a-snapshot.md) | Deleted keys without tombstones, increments that are consistent points, and rewinding |
+| [purge](purge.md) | Erasing a deleted value from every machine's files, without knowing where it has been |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |

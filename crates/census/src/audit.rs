@@ -171,6 +171,10 @@ fn what(act: &Act) -> String {
         Act::Announced(Announcement::Restore { backup, keys } | Announcement::Restored { backup, keys }) => {
             format!("{} from the {backup}", ScanKey::show_range(keys))
         }
+        Act::Announced(Announcement::Purge { count: 1, keys }) => ScanKey::show_range(keys),
+        Act::Announced(Announcement::Purge { count, keys }) => {
+            format!("{count} keys within {}", ScanKey::show_range(keys))
+        }
         Act::Announced(Announcement::IssueCertificate { name, role }) => format!("{name} ({role})"),
         Act::Announced(Announcement::RotateAuthority) => "a new key".into(),
         Act::Announced(Announcement::RetireAuthority) => "the older keys".into(),

@@ -18,6 +18,7 @@ mod notation;
 mod output;
 mod patience;
 mod progress;
+mod purge;
 mod reading_at;
 mod record;
 mod runtime;

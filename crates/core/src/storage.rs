@@ -196,6 +196,9 @@ pub enum DiskRequest {
     LayOut(PageId, Box<LayoutRequest>),
     /// The other machines hold all that this one did, so the files that were set aside may be given up for room. It has no answer.
     ReleaseSetAside,
+    /// Clears the files of every page, row and batch that the earlier writes have freed, replaced or covered. It goes in steps
+    /// between the later writes. The numbers ascend.
+    Wipe(u64),
 }
 
 /// Append the batch, sync it, save the mark, sync the watermark, and only then report [`DiskEvent::Logged`]. Batches that are
@@ -260,6 +263,8 @@ pub enum DiskEvent {
     LogRoom { after: LogSeq, bytes: u64, store_bytes: u64 },
     /// The log can grow again.
     LogUnlimited,
+    /// Answers the [`DiskRequest::Wipe`] of this number, and all earlier ones.
+    Wiped(u64),
 }
 
 /// What a leaf or a segment was found to hold.

@@ -6,6 +6,7 @@
 //! | `log.head` | The log's length, and which of its frames count |
 //! | `log.head.mirror` | The same, for when that is lost |
 //! | `pages` | Pages of records and segments, wherever there was room |
+//! | `pages.rewrite` | Only during a wipe: sectors of `pages` that are being written again |
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
 //! | `index.mirror` | A second copy of the index |
 //! | `stamp` | Which commit of the index counts, and its checksum |
@@ -42,7 +43,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use rightlink_protocol::Format;
-use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, Recovered};
 
 use crate::context::Context;
 pub use crate::error::DiskError;
@@ -89,8 +90,7 @@ impl Default for Options {
 /// An open data directory. Dropping it finishes the queued writes, unless they are waiting for room.
 pub struct Disk {
     context: Arc<Context>,
-    /// `None` asks the thread to end.
-    log: Sender<Option<LogBatch>>,
+    log: Sender<log::Job>,
     store: Sender<Job>,
     readers: Readers,
     /// Started for the first segment. `None` if that failed.
@@ -115,6 +115,8 @@ impl Disk {
         let lock = recovery::lock(&*options.fs, dir.as_ref())?;
         let (store_queue, jobs) = mpsc::channel();
         let (log_queue, batches) = mpsc::channel();
+        let wipe_log = log_queue.clone();
+        let wipe_log = move |number| drop(wipe_log.send(log::Job::Wipe(number)));
         let wake_store = store_queue.clone();
         let context = Arc::new(Context::new(
             options.fs,
@@ -142,7 +144,7 @@ impl Disk {
             _lock: lock,
         };
         disk.writers.push(context.spawn("log", move || log.run(&batches, watermark))?);
-        disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files))?);
+        disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files, wipe_log))?);
         Ok((disk, recovered))
     }
 
@@ -180,7 +182,7 @@ impl Disk {
     pub fn submit(&self, request: DiskRequest) {
         // A queue closes only after its thread has reported a failure.
         match request {
-            DiskRequest::Append(batch) => drop(self.log.send(Some(batch))),
+            DiskRequest::Append(batch) => drop(self.log.send(log::Job::Append(batch))),
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
             DiskRequest::Digest(id, nodes) => self.readers.digest(id, nodes),
             DiskRequest::LayOut(page, request) => {
@@ -199,6 +201,7 @@ impl Disk {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
             }
             DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::AllInBackground),
+            DiskRequest::Wipe(number) => drop(self.store.send(Job::Wipe(number))),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
         }
     }
@@ -207,7 +210,7 @@ impl Disk {
 impl Drop for Disk {
     fn drop(&mut self) {
         self.context.set_running(false);
-        let _ = self.log.send(None);
+        let _ = self.log.send(log::Job::Stop);
         let _ = self.store.send(Job::Stop);
         self.readers.stop();
         self.layouts.take().flatten().into_iter().for_each(Layouts::stop);

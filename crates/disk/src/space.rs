@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::fs::SECTOR_BYTES;
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
+/// One step of a wipe writes at most this much, and the next follows after this pause unless there is other work.
+pub(crate) const WIPE_BYTES: u64 = 256 << 10;
+pub(crate) const WIPE_PAUSE: std::time::Duration = std::time::Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
@@ -153,6 +156,20 @@ impl Space {
         }
         let hole = self.holes.range(..=offset).next_back().map(|(&offset, &len)| Extent { offset, len });
         hole.filter(|hole| offset < hole.end()).expect("the byte is free")
+    }
+
+    /// Returns the free space from `offset` on, in order. The last of it has no end.
+    pub fn free_from(&self, offset: u64) -> impl Iterator<Item = Extent> {
+        let first = self.holes.range(..=offset).next_back().map_or(0, |(&first, _)| first);
+        let holes = self.holes.range(first..).map(|(&offset, &len)| Extent { offset, len });
+        let rest = Extent { offset, len: u64::MAX - offset };
+        holes.chain([self.free_around(self.end)]).filter_map(move |free| free.intersect(rest))
+    }
+
+    /// Returns what the next step of a wipe clears, which has got to `offset` in a file of this length.
+    pub fn next_to_wipe(&self, offset: u64, len: u64) -> Option<Extent> {
+        let free = self.free_from(offset).next()?.intersect(Extent { offset: 0, len })?;
+        Some(Extent { len: free.len.min(WIPE_BYTES), ..free })
     }
 
     /// Takes whatever the holes have of `extent`.

@@ -1,5 +1,7 @@
 //! `rightlink delete`
 
+use std::time::Duration;
+
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Copies, LostLeaves};
 use rightlink_client::{Client, Condition, Revision, ScanKey};
@@ -12,9 +14,10 @@ use super::accept_loss;
 use crate::bulk::first_key;
 use crate::confirm::{self, Consent};
 use crate::erase::{self, erase};
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Result, partway};
 use crate::notation::{InTable, KeyForm, Notation};
 use crate::output::note;
+use crate::purge::{self, Purging};
 use crate::target::{self, Target};
 use crate::time_unit::TimeUnit;
 
@@ -24,6 +27,16 @@ pub struct Args {
     /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
     #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to", "unreadable", "in_handoff"])]
     key: Option<String>,
+    /// With --purge, further keys
+    #[arg(value_name = "KEY", requires = "purge", num_args = 0..purge::MOST_KEYS, conflicts_with = "if_revision")]
+    further_keys: Vec<String>,
+    /// Also remove the deleted values from the files of every running machine, and list the copies that remain. It takes an admin, and
+    /// exits with 1 if a machine could not be purged
+    #[arg(long, conflicts_with_all = ["unreadable", "in_handoff"])]
+    purge: bool,
+    /// How long a purge may take
+    #[arg(long, value_name = "DURATION", requires = "purge", default_value = "10m", value_parser = target::duration)]
+    wait: Duration,
     /// Remove the key's record only if it has this revision, from `get --json`. If not, exit with 1
     #[arg(long, value_name = "R", conflicts_with_all = ["from", "to", "unreadable", "in_handoff"])]
     if_revision: Option<Revision>,
@@ -69,6 +82,9 @@ enum Choice {
 pub async fn run(target: &Target, args: Args) -> Result {
     let Args {
         key,
+        further_keys,
+        purge,
+        wait,
         if_revision,
         from,
         to,
@@ -83,13 +99,19 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } = args;
     let notation = table.enter(target, notation).await?;
     if let Some(key) = key {
-        let key = notation.key(&key)?;
+        let keys: Vec<_> =
+            [key].iter().chain(&further_keys).map(|key| notation.key(key)).collect::<Result<_>>()?;
+        let ranges = Vec::from_iter(keys.iter().map(|key| Fences::new(key, Some(&Key::after(key)))));
+        let purging = if purge { Some(Purging::announce(target, &ranges).await?) } else { None };
         let client = target.client().await?;
-        return match if_revision.map(Condition::Revision) {
-            None => Ok(client.delete(key).await?),
-            Some(condition) if client.delete_if(key.clone(), condition).await? => Ok(()),
-            Some(condition) => Err(super::put::unmet(condition, &notation.show_key(&key))),
-        };
+        for (done, key) in keys.into_iter().enumerate() {
+            match if_revision.map(Condition::Revision) {
+                None => client.delete(key).await.map_err(|error| partway(done, error))?,
+                Some(condition) if client.delete_if(key.clone(), condition).await? => {}
+                Some(condition) => return Err(super::put::unmet(condition, &notation.show_key(&key))),
+            }
+        }
+        return if let Some(purging) = purging { purging.finish(wait).await } else { Ok(()) };
     }
     let typed_to = to.clone().unwrap_or_default();
     let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
@@ -142,8 +164,13 @@ pub async fn run(target: &Target, args: Args) -> Result {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
         note(format!("Gave up the records in {shown}, so their handoff can go on."));
     } else {
+        let purging =
+            if purge { Some(Purging::announce(target, std::slice::from_ref(&range)).await?) } else { None };
         erase(target, &range).await?;
         note(format!("Removed the records in {shown}."));
+        if let Some(purging) = purging {
+            purging.finish(wait).await?;
+        }
     }
     Ok(())
 }

@@ -48,6 +48,7 @@ mod older_copy;
 mod other_clusters;
 mod parcels;
 mod proxies;
+mod purge;
 mod reboots;
 mod receipts;
 mod recovery;

@@ -61,7 +61,7 @@ fn a_snapshot_that_lacks_some_of_the_keys_changes_none() {
     cluster.run("put 17/1/a v").succeeds();
     let snapshot = cluster.run("snapshot --from 17 --to 18").succeeds();
     cluster.run("delete 17/1/a").succeeds();
-    cluster.run(&format!("rewind {snapshot} --from 17 --to 19 --yes")).fails(2, "outside its range");
-    cluster.run("rewind 0123456789abcdef --from 17 --to 18 --yes").fails(2, "too old");
+    cluster.run(&format!("rewind {snapshot} --from 17 --to 19 --yes")).fails(3, "outside its range");
+    cluster.run("rewind 0123456789abcdef --from 17 --to 18 --yes").fails(3, "too old");
     assert_eq!(cluster.run("count").succeeds(), "0\n");
 }

@@ -7,6 +7,7 @@ mod counters;
 pub mod merge;
 mod naming;
 mod nodes;
+mod purge;
 mod receipts;
 pub mod recovery;
 mod shards;
@@ -26,6 +27,7 @@ pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{
     ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
 };
+pub use self::purge::{Purge, PurgeProgress};
 pub use self::receipts::ReceiptAlarms;
 pub use self::shards::ShardOffer;
 pub use self::status::*;
@@ -163,6 +165,11 @@ pub enum AdminRequest {
     Forget(MachineId),
     /// The table of this name or else all tables, by this machine's copy of the roster. Any machine will do.
     Tables(Option<String>),
+    /// It is answered at once. Needs format 10.
+    Purge(Purge),
+    /// Has the parcel index drop its entry for this key, unless the key has a record. It is `Done` once the entry has gone.
+    /// Any machine will do. Needs format 10.
+    Unindex(Key),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -266,6 +273,7 @@ pub enum AdminReply {
     Revisions(RevisionCounter),
     RevokedAtFounding(BTreeSet<String>),
     Tables(Vec<crate::roster::Table>),
+    Purge(PurgeProgress),
 }
 
 /// Where a group's revisions stand.
@@ -317,6 +325,8 @@ impl AdminRequest {
                     | NoteBackup(_)
                     | AdminRequest::PlaceHold { .. }
                     | Announce { .. }
+                    | AdminRequest::Purge(_)
+                    | AdminRequest::Unindex(_)
                     | AdminRequest::RaiseRevisions { .. }
                     | AdminRequest::RaiseRevisionBase { .. }
             )

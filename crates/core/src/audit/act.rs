@@ -67,6 +67,11 @@ pub enum Announcement {
         backup: String,
         keys: Fences,
     },
+    /// So many keys or ranges, which all lie in `keys`, are to be deleted and purged. It needs format 10.
+    Purge {
+        count: u32,
+        keys: Fences,
+    },
 }
 
 impl Act {
@@ -118,6 +123,8 @@ impl Act {
             | RaiseRevisionBase { .. }
             | PlaceHold { .. }
             | Naming(_)
+            | Purge(_)
+            | Unindex(_)
             | NoteBackup(_) => return None,
         })
     }
@@ -172,6 +179,7 @@ impl Act {
             Act::Upgrade(_) => "upgrade",
             Act::Hold(..) => "hold",
             Act::Announced(Announcement::Restore { .. }) => "restore",
+            Act::Announced(Announcement::Purge { .. }) => "purge",
             Act::Announced(Announcement::IssueCertificate { .. }) => "cert-issue",
             Act::Announced(Announcement::RotateAuthority) => "cert-rotate",
             Act::Announced(Announcement::RetireAuthority) => "cert-retire",
@@ -189,7 +197,9 @@ impl Act {
     /// Returns the keys that the act may change, if it names any.
     pub fn keys(&self) -> Option<&Fences> {
         match self {
-            Act::Erase(keys) | Act::GiveUp(_, keys) | Act::Announced(Announcement::Restore { keys, .. }) => {
+            Act::Erase(keys)
+            | Act::GiveUp(_, keys)
+            | Act::Announced(Announcement::Restore { keys, .. } | Announcement::Purge { keys, .. }) => {
                 Some(keys)
             }
             Act::Summary { keys, .. } => keys.as_ref(),

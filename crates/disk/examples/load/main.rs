@@ -42,8 +42,8 @@ impl Progress {
             DiskEvent::Digested(..) => unreachable!("no digest is asked for"),
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
-            DiskEvent::Parts(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..) => {
-                unreachable!("it has no segments")
+            DiskEvent::Parts(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..) | DiskEvent::Wiped(_) => {
+                unreachable!("it has no segments, and wipes nothing")
             }
             DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited => {
                 panic!("the disk is full")

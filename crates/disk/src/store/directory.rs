@@ -51,6 +51,11 @@ impl Directory {
         self.freed.extend(removed.iter().filter_map(|id| self.places.remove(id)).map(|place| place.extent));
     }
 
+    /// Whether it still keeps the extent of a page that has been freed.
+    pub fn has_freed(&self) -> bool {
+        !self.freed.is_empty()
+    }
+
     /// The freed extents that no read can still be about to use.
     pub fn take_unpinned(&mut self) -> Vec<Extent> {
         let reads = self.reads.lock().unwrap();

@@ -8,7 +8,7 @@ use super::directory::Directory;
 use super::index::Index;
 use super::index::entry::Contents;
 use super::page_file::PageFile;
-use super::{PAGE_FILE, Store};
+use super::{PAGE_FILE, Store, wipe};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
@@ -26,6 +26,7 @@ pub(crate) struct FoundStore {
 
 impl FoundStore {
     pub fn create(context: &Arc<Context>, disk: DiskId) -> Result<FoundStore> {
+        wipe::forget_rewrite(context)?;
         PageFile::write_header(&DataFile::open(context, PAGE_FILE)?)?;
         let index = Index::create(context, disk)?;
         FoundStore::with_index(context, index, Contents::default())
@@ -60,6 +61,7 @@ impl FoundStore {
     pub fn resume(self, stamp_files: StampFiles, stamp: Stamp, start: StartId) -> Result<Store> {
         let FoundStore { context, mut index, contents, pages, is_cut_short } = self;
         index.note_start(start);
+        wipe::finish_rewrite(&pages.file, &context)?;
         if is_cut_short {
             // The lost pages now fail their checksums, like any other damaged page.
             pages.file.set_len(pages.end())?;

@@ -20,3 +20,4 @@ mod rig;
 mod seeded;
 mod segments;
 mod watermarks;
+mod wipes;

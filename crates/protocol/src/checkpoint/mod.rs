@@ -316,6 +316,10 @@ impl Checkpoints {
         }
     }
 
+    pub fn is_dropping(&self) -> bool {
+        !self.dropped.is_empty()
+    }
+
     /// Takes the next step in removing the replicas that were dropped.
     pub fn gather_dropped(&mut self, env: &mut Env) {
         if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full(env)) {

@@ -6,7 +6,7 @@ use rightlink_wire::{Op, Outcome, Request};
 use super::Machine;
 use super::operator::invalid;
 use crate::admin::{AdminRequest, UpgradeRequest};
-use crate::audit::{Act, AuditEntry, RequestKey, key_of_erasure};
+use crate::audit::{Act, Announcement, AuditEntry, RequestKey, key_of_erasure};
 use crate::base::deadline::Deadline;
 use crate::cluster::audit::Reach;
 use crate::{ClientId, codec};
@@ -76,7 +76,12 @@ impl Machine {
         self.unless_withdrawn(asked.is_for_fork())?;
         let attributed = || validity.attribution.as_ref().and_then(|attribution| attribution.command);
         let command = match self.unless_late(asked, deadline, validity.ticket)? {
-            AdminRequest::Announce { command, .. } => Some(command),
+            AdminRequest::Announce { command, act } => {
+                if let Announcement::Purge { .. } = act {
+                    self.require_purges()?;
+                }
+                Some(command)
+            }
             // Each speaks for the disk as it is then, so none is a retry of another.
             AdminRequest::Vouch | AdminRequest::VouchForRoster => None,
             // A directory can hold no entry until it is sealed, so this one step comes before its record.

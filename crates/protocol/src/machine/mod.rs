@@ -13,6 +13,7 @@ mod messages;
 mod operator;
 pub(crate) mod overload;
 mod parcels;
+mod purges;
 #[cfg(test)]
 mod races;
 mod replicas;
@@ -41,6 +42,7 @@ use self::identity::roster_sync::RosterSync;
 use self::inspection::Inspections;
 use self::overload::intake::Intake;
 use self::parcels::ParcelLookups;
+use self::purges::Purges;
 use self::replicas::Replicas;
 use self::shards::Shards;
 use self::snapshots::SnapshotRounds;
@@ -119,6 +121,7 @@ pub struct Machine {
     summaries: Summaries,
     inquirers: Inquirers,
     parcels: ParcelLookups,
+    purges: Purges,
     snapshot_rounds: SnapshotRounds,
     clock_inquiries: ClockInquiries,
     /// The size of the reports that each party has been given since the last poll.
@@ -235,6 +238,7 @@ impl Machine {
             inspections: Inspections::default(),
             summaries: Summaries::default(),
             parcels: ParcelLookups::default(),
+            purges: Purges::default(),
             snapshot_rounds: SnapshotRounds::default(),
             clock_inquiries: ClockInquiries::default(),
             inquirers: Inquirers::default(),
@@ -299,6 +303,7 @@ impl Machine {
                     env.moments |= Moment::LogFull;
                 }
             }
+            DiskEvent::Wiped(number) => self.purges.handle_wiped(number),
             DiskEvent::LogUnlimited => env.storage.log.room.lift_limit(),
         }
     }
@@ -424,7 +429,10 @@ impl Machine {
         if std::mem::take(&mut self.env.heartbeat_now) {
             self.replicas.pulse(&mut self.env);
         }
-        self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
+        let awaits_checkpoint = self.purges.await_checkpoint();
+        self.replicas
+            .persist(awaits_checkpoint, &mut self.env, |request| effects.push(Effect::Disk(request)));
+        effects.extend(self.purges.take_wipe(&self.env).map(Effect::Disk));
         if self.guards_set_aside && self.replicas.are_held_elsewhere(&self.env) {
             self.guards_set_aside = false;
             effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
@@ -495,6 +503,7 @@ impl Machine {
         }
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
+        self.purges.tick(&mut self.replicas, env);
         self.upkeep.tick(&self.replicas, env);
         self.shards.tick(env);
         if self.replicas.get(env.roster.home()).is_some_and(|home| home.leads()) {

@@ -19,7 +19,9 @@ use crate::base::overload::value_budget::Claim;
 use crate::cluster::identity::elector::Elector;
 use crate::cluster::leader_cache::Target;
 use crate::message::Message;
+use crate::message::index::IndexAsk;
 use crate::message::query::{Ask, Origin, Query, Question};
+use crate::ops::index::entry;
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
 use crate::roster::{Change, Hold, Place, is_roster_group};
@@ -254,6 +256,16 @@ impl Machine {
                 roster.require(crate::Format::V10, "a base of revisions").map_err(invalid)?;
                 change(Change::RaiseRevisionBase { past, time, now: Default::default() })
             }
+            AdminRequest::Purge(purge) => {
+                self.require_purges()?;
+                let progress = self.purges.ask(purge, &self.replicas, self.file_trouble, &mut self.env);
+                Sequel::Reply(AdminReply::Purge(progress))
+            }
+            AdminRequest::Unindex(key) => {
+                self.require_purges()?;
+                let ask = |entry| Sequel::Search(Ask::Index(IndexAsk::Sweep(entry).into()));
+                entry::of_record(&key).filter(|_| self.env.roster.parcel_index().is_on()).map_or(done, ask)
+            }
             AdminRequest::Scatter(keys) => {
                 check_range(&keys)?;
                 Sequel::Search(Ask::Scatter(keys))
@@ -334,6 +346,10 @@ impl Machine {
             return Err(invalid(format!("the tree has no level {}", wish.level.0)));
         }
         Ok(Sequel::Search(Ask::Move(wish)))
+    }
+
+    pub(super) fn require_purges(&self) -> Result<(), Outcome> {
+        self.env.roster.require(crate::Format::V10, "a purge").map_err(invalid)
     }
 
     fn check_emptying(&self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {

@@ -415,8 +415,13 @@ impl Replicas {
         }
     }
 
+    /// Whether the store still has nodes of a replica that was dropped.
+    pub fn is_dropping(&self) -> bool {
+        self.checkpoints.is_dropping()
+    }
+
     /// Hands the disk all that has gathered for it, and keeps the cache within its bound.
-    pub fn persist(&mut self, env: &mut Env, mut request: impl FnMut(DiskRequest)) {
+    pub fn persist(&mut self, awaits_checkpoint: bool, env: &mut Env, mut request: impl FnMut(DiskRequest)) {
         for stash in self.iter_mut().flat_map(Replica::take_stashes).collect::<Vec<_>>() {
             let (number, replica) = stash.into_replica(|number| self.by_group.contains_key(&number), env);
             self.checkpoints.remove_nodes(number, usize::MAX, env);
@@ -438,7 +443,7 @@ impl Replicas {
         }
         self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));
         self.checkpoints.gather_dropped(env);
-        let mut is_awaited = self.iter().any(Replica::awaits_checkpoint);
+        let mut is_awaited = awaits_checkpoint || self.iter().any(Replica::awaits_checkpoint);
         if self.checkpoints.are_copies_due(env) {
             let states = self.by_group.values().map(|replica| &replica.core().state);
             let copies = states.filter(|state| state.staged.progress().is_some());

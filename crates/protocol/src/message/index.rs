@@ -15,6 +15,8 @@ pub enum IndexAsk {
     Read(IndexBuild, Scan),
     /// Which scans of this parcel has the group yet to index? It is answered with a [`Backlog`].
     Backlog(GroupId, Bytes),
+    /// Is this entry gone? If not, it is to be removed unless its record is there. It needs format 10.
+    Sweep(Key),
 }
 
 /// What one group's records have that the index may lack.
@@ -40,6 +42,7 @@ impl IndexAsk {
         match self {
             IndexAsk::Store(_, entries) => entries.first().map(|entry| Point::At(entry)),
             IndexAsk::Read(_, scan) => Some(Point::At(&scan.from)),
+            IndexAsk::Sweep(entry) => Some(Point::At(entry)),
             IndexAsk::Backlog(..) => None,
         }
     }

@@ -112,6 +112,15 @@ impl Image {
             || self.log.iter().rev().any(|batch| memchr::memmem::find(batch, entry).is_some())
     }
 
+    /// Says whether a page has these bytes, and whether a row or the log does.
+    pub fn has_bytes(&self, bytes: &[u8]) -> [bool; 2] {
+        let has = |stored: &[u8]| memchr::memmem::find(stored, bytes).is_some();
+        [
+            self.pages.values().flatten().any(|page| has(page)),
+            self.rows.values().any(|row| has(row)) || self.log.iter().any(|batch| has(batch)),
+        ]
+    }
+
     pub fn blank(roster: Roster) -> Image {
         let (rows, pages, hung, covered, log) = Default::default();
         Image {
@@ -283,6 +292,7 @@ impl Image {
 /// Work that the disk has begun.
 #[derive(Clone, Copy, Debug)]
 pub enum Job {
+    Wipe(u64),
     /// So many of the queued batches share it.
     Sync(usize),
     Store,
@@ -317,6 +327,8 @@ pub struct Disk {
     digesting: bool,
     layouts: VecDeque<(PageId, Box<LayoutRequest>)>,
     laying_out: bool,
+    /// The last wipe that has yet to begin. The image keeps no free space, so that only waits for the stores.
+    wipe: Option<u64>,
     /// The pages that are being read as they are encoded.
     wanted_encoded: BTreeSet<PageId>,
     /// The parts that are wanted of those pages which are not being read whole.
@@ -346,6 +358,7 @@ impl Disk {
             stores,
             reads,
             digests: VecDeque::new(),
+            wipe: None,
             digesting: false,
             layouts: VecDeque::new(),
             laying_out: false,
@@ -451,6 +464,7 @@ impl Disk {
                     self.digests.push_back((id, nodes));
                 }
             }
+            DiskRequest::Wipe(number) => self.wipe = Some(number),
             DiskRequest::ReleaseSetAside => {}
         }
     }
@@ -503,6 +517,8 @@ impl Disk {
         } else if stores && !self.stores.is_empty() && !std::mem::replace(&mut self.storing, true) {
             // Now the store is the faster of the two, and now the log.
             (usual * rng.u32(1..12) / 3, Job::Store)
+        } else if let Some(number) = self.wipe.take_if(|_| stores && self.stores.is_empty()) {
+            (usual, Job::Wipe(number))
         } else {
             return None;
         };
@@ -528,6 +544,7 @@ impl Disk {
                 self.image.store(self.stores.pop_front().expect("it was queued"))?;
                 Ok(DiskEvent::Stored)
             }
+            Job::Wipe(number) => Ok(DiskEvent::Wiped(number)),
             Job::Digest => {
                 self.digesting = false;
                 let (id, nodes) = self.digests.pop_front().expect("it was queued");
@@ -583,6 +600,7 @@ impl Disk {
         (self.reads, self.wanted_parts, self.hung_reads, self.syncing, self.storing) = Default::default();
         (self.digests, self.digesting, self.layouts, self.laying_out, self.wanted_encoded) =
             Default::default();
+        self.wipe = None;
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         appends

@@ -546,6 +546,7 @@ fn summarise(request: &DiskRequest) -> String {
         DiskRequest::Digest(_, nodes) => format!("digest {} nodes", nodes.len()),
         DiskRequest::ReadEncoded(page) => format!("read {page:?} as it is stored"),
         DiskRequest::LayOut(page, _) => format!("lay out {page:?}"),
+        DiskRequest::Wipe(number) => format!("wipe {number}"),
         DiskRequest::ReleaseSetAside => "release what was set aside".into(),
         DiskRequest::Store(write) => {
             let pages: Vec<_> = write

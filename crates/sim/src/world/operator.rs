@@ -54,6 +54,11 @@ impl World {
         Ok(self.operator.awaited.remove(&id).flatten().and_then(decode))
     }
 
+    /// Says whether a page of any disk has these bytes, and whether a row or a log does.
+    pub fn has_bytes(&self, bytes: &[u8]) -> [bool; 2] {
+        [0, 1].map(|place| self.hosts.values().any(|host| host.disk.image.has_bytes(bytes)[place]))
+    }
+
     /// Suspends a chore on every machine that is up. Zero resumes it.
     pub fn hold(&mut self, chore: Chore, span: Duration) {
         trace!(self, Story, "operator: hold {chore:?} for {span:?}");

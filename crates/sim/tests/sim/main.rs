@@ -32,6 +32,7 @@ mod overload;
 mod packets;
 mod parcel_index;
 mod proxies;
+mod purges;
 mod read_errors;
 mod receipts;
 mod recovery_quorums;

@@ -147,6 +147,15 @@ impl IndexFile {
         Ok(())
     }
 
+    /// Clears the first free space from `offset` on, and returns where to go on.
+    pub fn wipe_some(&mut self, offset: u64) -> Result<Option<u64>> {
+        let len = self.copies[0].len()?.max(self.copies[1].len()?).next_multiple_of(ALIGNMENT);
+        let Some(free) = self.space.next_to_wipe(offset, len) else { return Ok(None) };
+        let zeros = vec![0; free.len as usize];
+        self.copies.iter().try_for_each(|copy| copy.write(free.offset, &zeros).and_then(|()| copy.sync()))?;
+        Ok(Some(free.end()))
+    }
+
     pub fn free(&mut self, places: Vec<Place>) -> Result<()> {
         for place in places {
             self.unreadable.get_mut().remove(&place.extent.offset);

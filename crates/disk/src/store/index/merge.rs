@@ -27,6 +27,11 @@ pub fn choose(runs: &[Run], room: u64, skipped: usize) -> Option<usize> {
     chosen
 }
 
+/// Returns the first run, if there is `room` to merge them all.
+pub fn choose_all(runs: &[Run], room: u64) -> Option<usize> {
+    (runs.iter().map(Run::bytes).sum::<u64>() <= room).then_some(0)
+}
+
 pub struct Merge {
     inputs: Range<usize>,
     input_bytes: u64,
@@ -47,6 +52,16 @@ impl Merge {
     /// The position of the oldest run that it merges.
     pub fn first_run(&self) -> usize {
         self.inputs.start
+    }
+
+    /// Returns how many of the oldest runs will then have to be merged, if so many have to be now.
+    pub fn stale_after(&self, stale: usize) -> usize {
+        let Range { start, end } = self.inputs;
+        match stale {
+            _ if stale <= start => stale,
+            _ if stale <= end && start == 0 => 0,
+            _ => start + 1 + stale.saturating_sub(end),
+        }
     }
 
     /// Whether there is still room for the rest.

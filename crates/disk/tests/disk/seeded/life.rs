@@ -166,6 +166,10 @@ impl Life<'_> {
         }
         oracle.submit_write(&write);
         self.disk.submit(DiskRequest::Store(write));
+        // It goes on beside whatever follows.
+        if last_page.is_multiple_of(16) {
+            self.disk.submit(DiskRequest::Wipe(*last_page));
+        }
     }
 
     fn read(&mut self, most: usize) -> Step {
@@ -236,6 +240,7 @@ impl Life<'_> {
                 unreachable!("none is asked for")
             }
             Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}
+            Notice::Disk(Ok(DiskEvent::Wiped(_))) => self.world.count("wipes", 1),
         }
         Ok(())
     }

@@ -227,7 +227,7 @@ fn run_seeds(has_marks: bool) {
         let reached = totals.values().filter(|&&times| times > 0).count();
         assert_eq!(
             reached,
-            if has_marks { 11 } else { 9 },
+            if has_marks { 12 } else { 10 },
             "some kind of fault never took effect: {totals:?}"
         );
     }

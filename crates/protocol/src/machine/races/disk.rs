@@ -58,6 +58,7 @@ impl Disk {
                 let parts = self.pages.get(&page).map(|records| segment::parts(records, None, &requests));
                 Some(DiskEvent::Parts(page, parts.unwrap_or_else(segment::PartsRead::failed)))
             }
+            DiskRequest::Wipe(number) => Some(DiskEvent::Wiped(number)),
             DiskRequest::ReleaseSetAside => {
                 self.has_set_aside = false;
                 None

@@ -1,4 +1,5 @@
-//! Removes the entries of records that retention has removed. They lie all over the index, so its leaves are read in turn.
+//! Removes the entries of records that retention has removed. They lie all over the index, so its leaves are read in turn. A purge
+//! names single entries instead.
 //!
 //! An entry's age only makes it a candidate, since its record's group may be behind with expiry, or have stopped. It goes once
 //! a scan has shown that the record is not there. If the record is put again after that scan, its entry is sent again. That either
@@ -9,13 +10,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Point, Version};
-use rightlink_wire::{INDEX_START, Op, Outcome, Page, Scan, depot_from, index_keys};
+use rightlink_wire::{
+    INDEX_START, MAX_INDEXED_PARCEL_BYTES, Op, Outcome, Page, Scan, depot_from, index_keys,
+};
 
 use super::entry;
+use crate::admin::{AdminReply, PurgeProgress};
 use crate::base::ids::HandoffNumber;
 use crate::env::Env;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::records::expire::Expiry;
+use crate::ops::records::read::{Miss, Reader};
 use crate::ops::{Command, Probe, Proposals};
 use crate::persist::Unread;
 use crate::roster::IndexBuild;
@@ -49,14 +54,16 @@ pub struct IndexSweep {
     /// The entries whose records were not there.
     orphans: BTreeSet<Key>,
     removing: Option<Probe>,
+    /// The entries that a purge has named. They join the next batch, since a scan that is under way may be older than a later put.
+    nominees: BTreeSet<Key>,
 }
 
 impl IndexSweep {
-    /// Goes on with the current pass, or begins one if it is due. What is dated before `horizon` may have expired.
+    /// Goes on with the current pass, or begins one if it is due. It is given the retention, if that is in force, and the time before
+    /// which records may have expired.
     pub fn tick(
         &mut self,
-        retention: &Retention,
-        horizon: TimeOfDay,
+        expiry: Option<(&Retention, TimeOfDay)>,
         state: &mut GroupState,
         proposals: &mut Proposals,
         env: &mut Env,
@@ -69,8 +76,9 @@ impl IndexSweep {
         if !build.is_on() || build != env.roster.parcel_index() {
             return;
         }
-        let period = retention.span / PASSES_A_RETENTION;
-        self.next_pass_at = self.next_pass_at.min(env.now + period);
+        if let Some((retention, _)) = expiry {
+            self.next_pass_at = self.next_pass_at.min(env.now + retention.span / PASSES_A_RETENTION);
+        }
         if self.removing.is_none_or(|probe| proposals.has_applied(probe)) {
             self.remove_orphans(state, proposals);
         }
@@ -78,11 +86,19 @@ impl IndexSweep {
             self.taken.clone_from(&state.ledger.handoffs.tally().taken);
         }
         if self.unasked.is_empty() && self.in_flight.is_empty() && self.orphans.is_empty() {
-            if self.cursor.is_none() && env.now >= self.next_pass_at {
-                (self.cursor, self.next_pass_at) = (Some(INDEX_START.into()), env.now + period);
+            if let Some((retention, horizon)) = expiry {
+                if self.cursor.is_none() && env.now >= self.next_pass_at {
+                    let next_pass_at = env.now + retention.span / PASSES_A_RETENTION;
+                    (self.cursor, self.next_pass_at) = (Some(INDEX_START.into()), next_pass_at);
+                }
+                self.gather(|record| retention.has_expired(record, horizon), &mut state.nodes, env);
             }
-            self.gather(|record| retention.has_expired(record, horizon), &mut state.nodes, env);
-            if self.cursor.is_none() || self.candidates.len() >= CANDIDATES_A_BATCH {
+            let is_urgent = !self.nominees.is_empty();
+            for entry in std::mem::take(&mut self.nominees) {
+                let leaf = state.nodes.serving(Level::LEAF, Point::At(&entry));
+                self.candidates.extend(leaf.map(|leaf| (entry, leaf.header.version)));
+            }
+            if is_urgent || self.cursor.is_none() || self.candidates.len() >= CANDIDATES_A_BATCH {
                 self.sort_by_depot();
             }
         }
@@ -95,6 +111,18 @@ impl IndexSweep {
             env.errands.push(InternalQuery { group: state.group(), id, ask });
             self.in_flight.insert(id, records);
         }
+    }
+
+    /// Answers an [`IndexAsk::Sweep`](crate::message::index::IndexAsk::Sweep), whose round has been confirmed.
+    pub fn nominate(&mut self, entry: &Key, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
+        if Reader::of(state, env).get(entry)? == Outcome::Value(None) {
+            return Ok(AdminReply::Done.into());
+        }
+        if self.nominees.len() < CANDIDATES_A_BATCH && entry::record_of(entry).is_some() {
+            self.nominees.insert(entry.clone());
+        }
+        env.hasten_background_work();
+        Ok(AdminReply::Purge(PurgeProgress::Waiting("the parcel index still has its entry".into())).into())
     }
 
     /// Must be called before these entries are proposed for storing.
@@ -185,5 +213,7 @@ impl IndexSweep {
 
 /// Whether the page shows that no record has this key, which may have been cut short.
 fn lacks(page: &Page, record: &[u8]) -> bool {
-    !page.rows.iter().map(|(key, _)| key).chain(page.cursor.as_deref()).any(|key| key.starts_with(record))
+    let may_be_cut = entry::parcel_of(record).is_none_or(|parcel| parcel.len() >= MAX_INDEXED_PARCEL_BYTES);
+    let is_it = |key: &[u8]| key == record || (may_be_cut && key.starts_with(record));
+    !page.rows.iter().map(|(key, _)| key).chain(page.cursor.as_deref()).any(is_it)
 }

@@ -75,6 +75,10 @@ enum Pause {
 }
 
 impl Snapshots {
+    pub fn is_sending(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
     /// Where the members that are taking a snapshot, or have just taken one, will go on from.
     pub fn needs_log_after(&self, core: &Core) -> Option<Index> {
         let snapshots = self.outgoing.iter().filter(|(_, stream)| stream.is_snapshot());

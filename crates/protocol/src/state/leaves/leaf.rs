@@ -419,7 +419,8 @@ impl Leaf {
         self.layers.len() > MAX_LAYERS && self.layers.iter().filter(is_stacked).count() > MAX_LAYERS
     }
 
-    fn is_clipped(&self) -> bool {
+    /// Whether one of its pages may have records that are not its own.
+    pub fn is_clipped(&self) -> bool {
         self.layers.iter().any(|layer| layer.clip.is_some())
     }
 

@@ -36,6 +36,11 @@ impl Past {
         self.layers().iter().filter_map(|layer| layer.records.leaf()).flat_map(Leaf::pages)
     }
 
+    /// See [`Leaf::is_clipped`].
+    pub fn is_clipped(&self) -> bool {
+        self.layers().iter().filter_map(|layer| layer.records.leaf()).any(Leaf::is_clipped)
+    }
+
     pub fn is_damaged(&self, pages: &Pages) -> bool {
         !pages.damaged().is_empty() && self.pages().any(|page| pages.damaged().contains(&page))
     }
@@ -119,6 +124,11 @@ impl Node {
         pages.request_in_background(self.pages_with_past())?;
         let present = self.leaf().map(|leaf| shared_records(leaf, pages)).unwrap_or_default();
         Ok(self.ext.past.thinned(&present, true, self, pages))
+    }
+
+    /// Does as [`Node::thinned_past`], and keeps none of the old pages.
+    pub fn rewritten_past(&self, pages: &mut Pages) -> Result<Past, Unread> {
+        Ok(self.image_with_past(pages)?.ext.past)
     }
 
     /// Does as [`Node::image`], for a node that goes to another machine with its past. Damage to that holds up nothing.

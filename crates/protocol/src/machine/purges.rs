@@ -1,0 +1,294 @@
+//! Removing the last traces of deleted records from this machine.
+//!
+//! A delete only hides a record beneath a later page. It also stays in pages that its leaf once shared with others, in what is kept
+//! for snapshots, in the log and in free space. So each replica writes again every leaf that may have such a page. Two checkpoints then
+//! free the old pages and cover the log, and the disk clears all that is free.
+//!
+//! A leaf's past goes with it in a handoff, and may come from a machine that has not got so far. So until the purge ends, a machine
+//! goes on forgetting the past of its keys.
+//!
+//! Nothing of this is saved. A machine that restarts begins again when it is next asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, Key, Level, Point, RangeSet, Revision};
+use rightlink_wire::ordinary_keys;
+
+use super::replicas::Replicas;
+use crate::admin::{Purge, PurgeProgress};
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::replica::Replica;
+use crate::state::{Node, Nodes};
+use crate::storage::{DiskRequest, FileTrouble};
+use crate::{Index, Time};
+
+const MOST_AT_ONCE: usize = 8;
+/// A purge ends when nobody has asked about it for so long. After its first round, it waits for the slowest machine.
+const KEPT_UNASKED: Duration = Duration::from_secs(30);
+const KEPT_BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
+/// A replica that has stopped is not purged. Most are dropped within this time.
+const TIME_TO_DROP: Duration = Duration::from_secs(10);
+/// In one tick a replica looks at so many leaves, and reads so much of them. A leaf counts as the least of these.
+const LOOKS_A_TICK: usize = 4096;
+const BYTES_A_TICK: usize = 1 << 20;
+const LEAST_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct Purges {
+    by_id: BTreeMap<u64, Running>,
+    /// The number of the last wipe that the disk was asked for.
+    wipes: u64,
+}
+
+struct Running {
+    keys: RangeSet,
+    wipes: bool,
+    began_at: Time,
+    asked_at: Time,
+    step: Step,
+    /// The machine had a replica that had stopped when the others were done.
+    leaves_remains: bool,
+}
+
+enum Step {
+    /// The replicas that are not done, each with what it last waited for.
+    Rewrite(BTreeMap<GroupId, (Rewrite, &'static str)>),
+    /// Until the machine has taken so many. The last but one is then durable, so no restart brings the old pages back.
+    Checkpoints(u64),
+    Wipe(u64),
+    Done,
+}
+
+/// One replica's part.
+struct Rewrite {
+    /// It must have applied this entry.
+    applied: Index,
+    /// The parcel index must have been sent the entries of all records up to this revision, so that none comes later.
+    revision: Option<Revision>,
+    /// Where the look at its leaves goes on.
+    cursor: Option<Key>,
+    /// The keys of the leaves before that which are being read.
+    reading: Vec<Fences>,
+}
+
+impl Purges {
+    pub fn ask(
+        &mut self,
+        purge: Purge,
+        replicas: &Replicas,
+        files: FileTrouble,
+        env: &mut Env,
+    ) -> PurgeProgress {
+        if self.by_id.get(&purge.id).is_none_or(|running| purge.wipes && !running.wipes) {
+            if self.by_id.values().filter(|running| !matches!(running.step, Step::Done)).count()
+                >= MOST_AT_ONCE
+            {
+                return PurgeProgress::Waiting("is busy with other purges".into());
+            }
+            self.by_id.insert(purge.id, Running::new(&purge, replicas, env.now));
+        }
+        let running = self.by_id.get_mut(&purge.id).expect("it has begun");
+        running.asked_at = env.now;
+        env.hasten_background_work();
+        PurgeProgress::Waiting(match &running.step {
+            Step::Rewrite(replicas) => match replicas.first_key_value() {
+                Some((group, (_, obstacle))) => format!("{obstacle} in group {group}"),
+                None => "is removing a replica".into(),
+            },
+            Step::Checkpoints(_) => "is waiting for a checkpoint".into(),
+            Step::Wipe(_) => "is clearing the free space of its files".into(),
+            Step::Done => {
+                let remains = running
+                    .leaves_remains
+                    .then(|| "keeps the remains of a group, which `rightlink status` lists".into());
+                let damaged =
+                    files.has_set_aside.then(|| "has set files aside in its folder `damaged`".into());
+                return PurgeProgress::Done { leftovers: remains.into_iter().chain(damaged).collect() };
+            }
+        })
+    }
+
+    pub fn tick(&mut self, replicas: &mut Replicas, env: &mut Env) {
+        self.by_id.retain(|_, running| {
+            let awaits_round = !running.wipes && matches!(running.step, Step::Done);
+            env.now - running.asked_at < if awaits_round { KEPT_BETWEEN_ROUNDS } else { KEPT_UNASKED }
+        });
+        for Running { keys, step, began_at, leaves_remains, .. } in self.by_id.values_mut() {
+            for replica in replicas.iter_mut().filter(|replica| !replica.is_halted()) {
+                forget_past(keys, &mut replica.state_mut().nodes);
+            }
+            let Step::Rewrite(rewrites) = step else { continue };
+            env.hasten_background_work();
+            rewrites.retain(|&group, (rewrite, obstacle)| {
+                let Some(replica) = replicas.get_mut(group).filter(|replica| !replica.is_halted()) else {
+                    return false;
+                };
+                rewrite.step(keys, replica, env).map_err(|found| *obstacle = found).is_err()
+            });
+            *leaves_remains =
+                replicas.iter().any(|it| it.is_halted() && it.core().state.nodes.leaf_count() > 0);
+            let awaits_drop =
+                replicas.is_dropping() || (*leaves_remains && env.now - *began_at < TIME_TO_DROP);
+            if rewrites.is_empty() && !awaits_drop {
+                *step = Step::Checkpoints(env.counters.checkpoints + 2);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn await_checkpoint(&self) -> bool {
+        self.by_id.values().any(|running| matches!(running.step, Step::Checkpoints(_)))
+    }
+
+    /// Returns the request for a wipe, once the disk has been given the checkpoints that must come before it.
+    #[inline]
+    pub fn take_wipe(&mut self, env: &Env) -> Option<DiskRequest> {
+        let is_due = |running: &&mut Running| matches!(running.step, Step::Checkpoints(due) if due <= env.counters.checkpoints);
+        let running = self.by_id.values_mut().find(is_due)?;
+        self.wipes += 1;
+        running.step = if running.wipes { Step::Wipe(self.wipes) } else { Step::Done };
+        running.wipes.then_some(DiskRequest::Wipe(self.wipes))
+    }
+
+    pub fn handle_wiped(&mut self, number: u64) {
+        for running in
+            self.by_id.values_mut().filter(|it| matches!(it.step, Step::Wipe(own) if own <= number))
+        {
+            running.step = Step::Done;
+        }
+    }
+}
+
+impl Running {
+    fn new(purge: &Purge, replicas: &Replicas, now: Time) -> Running {
+        let (mut keys, applied) = (RangeSet::default(), BTreeMap::from_iter(purge.applied.iter().copied()));
+        purge.keys.iter().filter(|range| !range.is_empty()).for_each(|range| keys.insert(range));
+        let rewrites = replicas.active().map(|replica| {
+            let group = replica.core().state.group();
+            let applied = applied.get(&group).copied().unwrap_or_default();
+            (
+                group,
+                (
+                    Rewrite { applied, revision: None, cursor: Some(Key::first()), reading: Vec::new() },
+                    "is beginning",
+                ),
+            )
+        });
+        Running {
+            step: Step::Rewrite(rewrites.collect()),
+            keys,
+            wipes: purge.wipes,
+            began_at: now,
+            asked_at: now,
+            leaves_remains: false,
+        }
+    }
+}
+
+impl Rewrite {
+    /// Does one tick's work. The error says what the replica is waiting for, as the rest of a sentence about its machine.
+    fn step(&mut self, keys: &RangeSet, replica: &mut Replica, env: &mut Env) -> Result<(), &'static str> {
+        let (applied, is_sending) = (replica.core().consensus.applied().index, replica.is_sending());
+        let state = replica.state_mut();
+        if applied < self.applied || !state.staged.is_clear() {
+            self.cursor = Some(Key::first());
+            return Err("is catching up");
+        }
+        let (revision, indexed) =
+            (*self.revision.get_or_insert(state.ledger.last_revision()), &state.ledger.ext.indexed);
+        let is_owed = |keys: Fences| {
+            state.nodes.overlapping(Level::LEAF, &keys).next().is_some()
+                && indexed.least_owed(&keys) <= revision
+        };
+        if indexed.build.is_on()
+            && keys.iter().filter_map(|keys| keys.intersect(&ordinary_keys())).any(is_owed)
+        {
+            return Err("is waiting for the parcel index");
+        }
+        if env.storage.pages.is_store_busy() || !env.storage.log.room.may_rewrite() {
+            return Err("has a disk that is too busy or too full to write leaves");
+        }
+        if self.reading.is_empty() {
+            self.look_further(keys, &state.nodes);
+        }
+        let mut obstacle = "is writing leaves again";
+        self.reading.retain_mut(|rest| match rewrite_first(rest, keys, &mut state.nodes, env) {
+            Ok(has_more) => has_more,
+            Err(found) => {
+                obstacle = found;
+                true
+            }
+        });
+        if self.cursor.is_some() || !self.reading.is_empty() {
+            Err(obstacle)
+        } else if is_sending {
+            Err("is sending a copy")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn look_further(&mut self, keys: &RangeSet, nodes: &Nodes) {
+        let Some(from) = self.cursor.take() else { return };
+        let mut bytes = 0;
+        for (looks, node) in nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate() {
+            if looks >= LOOKS_A_TICK || bytes >= BYTES_A_TICK {
+                self.cursor = Some(node.fences().low.clone());
+                return;
+            }
+            if has_suspect_pages(node, keys) || node.ext.past.is_clipped() {
+                self.reading.push(node.fences().clone());
+                bytes += node.bytes().max(LEAST_BYTES);
+            }
+        }
+    }
+}
+
+fn forget_past(keys: &RangeSet, nodes: &mut Nodes) {
+    if nodes.with_past().is_empty() {
+        return;
+    }
+    for keys in keys.iter() {
+        let leaves = nodes.overlapping(Level::LEAF, &keys).filter(|node| node.ext.past.has_layers());
+        for (key, past) in Vec::from_iter(leaves.map(|node| (node.key(), node.ext.past.forgotten()))) {
+            nodes.set_past(&key, past);
+        }
+    }
+}
+
+/// Whether the leaf's pages may have a record of one of these keys. Nothing says which keys a shared page has.
+fn has_suspect_pages(node: &Node, keys: &RangeSet) -> bool {
+    keys.overlapping(node.fences()).next().is_some() || node.leaf().is_some_and(|leaf| leaf.is_clipped())
+}
+
+/// Has the first leaf of `rest` give up its suspect pages, takes its keys from those, and returns whether any are left.
+fn rewrite_first(
+    rest: &mut Fences,
+    keys: &RangeSet,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<bool, &'static str> {
+    let describe = |unread| match unread {
+        Unread::Reading(_) => "is reading leaves",
+        Unread::Damaged(_) => "has a damaged leaf",
+    };
+    let Some(node) = nodes.overlapping(Level::LEAF, rest).next() else { return Ok(false) };
+    if node.leaving {
+        return Err("has a leaf in a handoff");
+    }
+    let (key, high, is_suspect) = (node.key(), node.fences().high.clone(), has_suspect_pages(node, keys));
+    let pages = &mut env.storage.pages;
+    if node.ext.past.is_clipped() {
+        nodes.set_past(&key, node.rewritten_past(pages).map_err(describe)?);
+    }
+    if is_suspect {
+        let point = Point::At(&key.1);
+        nodes.fetch(point, pages, &mut env.storage.cache).expect("the leaf is here").1.map_err(describe)?;
+        nodes.rearrange(point, |leaf| leaf.flatten());
+    }
+    let Some(low) = high.key().filter(|low| rest.contains(low)) else { return Ok(false) };
+    rest.low = low.clone();
+    Ok(true)
+}
