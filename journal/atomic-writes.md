@@ -48,8 +48,6 @@ Both also read the accounts at snapshots, a few at a time, and the checker adds 
 
 `crates/client/examples/transfers.rs` moves parcels within one partition. Each write has a delete, a put and a check, all with conditions.
 
-MEASUREMENT
-
 ## What is left
 
 - A partition of over 2 MiB is not balanced, except with its whole group. Two hot ones in one group share a core.

@@ -33,8 +33,6 @@ A delete hides a value, and removes nothing. We listed where the bytes stay:
 - **The index's entry goes by the sweep that retention uses,** which already copes with a record that is put again meanwhile. The purge only names the candidate. The sweep took any key that began with the record's for the record, so it now does that only for parcel ids that the entry cuts short.
 - **The command is the only state.** A machine that restarts begins again when it is asked, and one that is down is listed. A purge that the cluster remembered would reach a returning machine by itself, but would keep the purged keys in the roster.
 
-MEASUREMENT
-
 ## What is left
 
 - The key stays in the audit trail and in the note of its delete, and may be a fence.

@@ -31,6 +31,7 @@ async def make(client: Any, call: str, key: bytes, value: bytes) -> list[bytes]:
         "put": lambda: client.put(key, value),
         "put_if_absent": lambda: client.put(key, value, if_absent=True),
         "delete": lambda: client.delete(key),
+        "atomic": lambda: client.atomic([rightlink.Step.put(key, value), rightlink.Step.check(key + b"-left", if_absent=True)]),
         "put_many": lambda: client.put_many({key: value}),
     }[call]()
     result = await result if inspect.isawaitable(result) else result

@@ -4,7 +4,8 @@ A client joins with a *driver*, and a line in `DRIVERS`. That is a program which
 seconds, and any certificate's directory in RIGHTLINK_TLS and table in RIGHTLINK_TABLE. It keeps one client, reads `CALL KEY VALUE`, and
 answers each with a line that begins with one of the table's endings. After `done` comes the value that a read has found, and after
 any other ending whatever explains it. A `scan` is of that key alone, and a `put_many` has that one record. A
-`consistent_export` opens a snapshot of the key, reads it there, and releases the snapshot.
+`consistent_export` opens a snapshot of the key, reads it there, and releases the snapshot. An `atomic` puts the key, and checks
+that the key with `-left` added has no record.
 """
 
 import os
@@ -34,6 +35,8 @@ DRIVERS = {
 }
 (_, *CALLS), *ROWS = (line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#")
 READS = {"get", "scan", "consistent_export"}
+# It stands in for the default table, which takes no atomic writes.
+ATOMIC_TABLE = "moves"
 # The timeout of the calls that must run out of time.
 SHORT_S = 4
 # A client doubts a connection that has been idle for less than this, and a leader has missed its followers.
@@ -45,7 +48,8 @@ class Caller:
 
     def __init__(self, number, client, call):
         self.client, self.call, self.tap = client, call, None
-        self.key = Key(17, datetime.now(timezone.utc), f"{number}")
+        # In a table of bytes, the slash ends its partition.
+        self.key = Key(17, datetime.now(timezone.utc), f"p/{number}")
         # What the key has, unless the call changes that. Whoever else writes it sets `overwritten`.
         self.before, self.overwritten = None if call == "put_if_absent" else b"old", None
 
@@ -71,11 +75,16 @@ class Stage:
 
     def __init__(self, cluster, stack):
         self.cluster, self._stack, self.table = cluster, stack, "default"
+        cluster.run("table", "create", ATOMIC_TABLE, "--key", "timed", "--atomic")
         self.callers = [Caller(number, *pair) for number, pair in enumerate(product(DRIVERS, CALLS))]
+
+    def table_of(self, caller: Caller) -> str:
+        return ATOMIC_TABLE if (caller.call, self.table) == ("atomic", "default") else self.table
 
     def store(self):
         with self.cluster.client() as client:
-            insist(client.table(self.table), {caller.key: caller.before for caller in self.callers if caller.before})
+            for table in {self.table_of(caller) for caller in self.callers}:
+                insist(client.table(table), {it.key: it.before for it in self.callers if it.before and self.table_of(it) == table})
 
     def create_table(self) -> None:
         self.table = "loads"
@@ -87,7 +96,7 @@ class Stage:
         for caller in self.callers:
             caller.tap = Wiretap(self.cluster.proxy) if taps else None
             given = [caller.tap.address] if taps else hosts or self.cluster.addresses
-            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls, self.table)
+            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls, self.table_of(caller))
         for caller in self.callers:
             until("a caller is served", lambda caller=caller: caller.ask("get", proof or caller.key)[0] == "done")
 
@@ -165,7 +174,7 @@ def answer_lost(stage):
         def overwrite(caller, _):
             if not caller.overwritten:
                 caller.overwritten = b"overwritten"
-                insist(other, {caller.key: caller.overwritten})
+                insist(other.table(stage.table_of(caller)), {caller.key: caller.overwritten})
 
         for caller in stage.callers:
             caller.tap.fate_of, caller.tap.after_write = in_turn(Fate.HANG_UP), partial(overwrite, caller)
@@ -209,8 +218,9 @@ def writes_meet(stage, fate, restarts=False):
     if restarts:
         stage.kill_all()
         stage.cluster.heal()
-    with stage.cluster.client() as other:
+    with stage.cluster.client() as client:
         for caller in stage.callers:
+            other = client.table(stage.table_of(caller))
             # A late `put_if_absent` could do harm only where there is no record.
             caller.overwritten = caller.before and b"overwritten"
             insist(other, {caller.key: caller.overwritten}) if caller.overwritten else other.delete(caller.key)
@@ -299,6 +309,7 @@ def key_too_long(stage):
 @fault
 def key_expired(stage):
     stage.cluster.run("set", "retention", "30d", "--depots", 17, "--yes")
+    stage.cluster.run("table", "set", ATOMIC_TABLE, "--retention", "30d", "--yes")
     for caller in stage.callers:
         caller.key, caller.before = Key(17, datetime(2000, 1, 1, tzinfo=timezone.utc), caller.key.parcel), None
     stage.connect()
@@ -363,6 +374,6 @@ def test_every_call_of_every_client_ends_as_the_table_says(row):
 
         next(steps, None)
         with cluster.client() as client:
-            table = client.table(stage.table)
             for caller in stage.callers:
+                table = client.table(stage.table_of(caller))
                 assert table.get(caller.key) in caller.may_have(expected[caller.call]), (caller.client, caller.call)

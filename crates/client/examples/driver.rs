@@ -5,7 +5,8 @@ use std::{env, io};
 
 use bytes::Bytes;
 use rightlink_client::{
-    Bulk, Client, Condition, Credentials, Error, FailureKind, Options, Reason, ScanKey, ScanRange, Selection,
+    AtomicOutcome, AtomicStep, Bulk, Client, Condition, Credentials, Error, FailureKind, Options, Reason,
+    ScanKey, ScanRange, Selection,
 };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -58,6 +59,14 @@ async fn make(client: &Client, call: &str, key: Bytes, value: Bytes) -> Result<S
             }
         }
         "delete" => client.delete(key).await?,
+        "atomic" => {
+            let check = AtomicStep::check([&key[..], b"-left"].concat(), Condition::Absent);
+            if let AtomicOutcome::ConditionFailed { .. } =
+                client.atomic([AtomicStep::put(key, value), check]).await?
+            {
+                return Ok("condition".into());
+            }
+        }
         "put_many" => {
             if let Some((_, error)) = Bulk::new(client.clone()).put_many(vec![(key, value)]).await.pop() {
                 return Err(error);
