@@ -18,12 +18,13 @@
 //! it is then preceded by such a read.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::{Fences, GroupId, High, Key};
 use rightlink_wire::{Receipt, Seen};
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
@@ -84,6 +85,9 @@ pub(super) struct Receipts {
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
     /// For a group, those that had some of its ranges before, and whose receipts it has yet to accept.
     formers: IndexMap<GroupId, Formers, FxBuildHasher>,
+    /// The low key of each group's [range without a route](Held::unrouted), by its high key. Most requests are for a depot's
+    /// latest keys, and so pass over all the groups that hold its past.
+    unrouted: BTreeMap<(High, GroupId), Key>,
     /// The group that answered last. It is the best guess for a request that has no route.
     last_group: Option<GroupId>,
     recovery: u16,
@@ -171,16 +175,28 @@ impl Receipts {
 
     /// Notes that `group` has served some of these keys, and that no route says so.
     pub fn note_unrouted(&mut self, group: GroupId, keys: &Fences) {
-        if let Some(held) = self.groups.get_mut(&group) {
-            widen(held.unrouted.get_or_insert_with(|| Box::new(keys.clone())), keys);
+        let Some(held) = self.groups.get_mut(&group) else { return };
+        if !held.unrouted.as_ref().is_some_and(|all| all.encloses(keys)) {
+            let all = held.unrouted.get_or_insert_with(|| Box::new(keys.clone()));
+            self.unrouted.remove(&(all.high.clone(), group));
+            widen(all, keys);
+            self.unrouted.insert((all.high.clone(), group), all.low.clone());
         }
+    }
+
+    /// Returns the groups that may have served some of these keys without a route, and have not just answered.
+    fn due_for(&self, keys: &Fences, now: Time, source: Source) -> impl Iterator<Item = &Held> {
+        let reaching = self.unrouted.range((High::Key(keys.low.clone()), GroupId(0))..);
+        reaching
+            .filter(|((high, _), low)| keys.high.is_above(low) && high.is_above(&keys.low))
+            .map(|((_, group), _)| &self.groups[group])
+            .filter(move |held| !held.is_trusted(now, source))
     }
 
     /// Lists the groups that may have served some of these keys without a route, and have not just answered. Those that have
     /// gone longest without a check are first, and of those the one that answered last.
     pub fn unrouted_in(&self, now: Time, keys: &Fences, source: Source) -> Vec<GroupId> {
-        let mut due: Vec<_> =
-            self.groups.values().filter(|held| held.is_due_for(keys, now, source)).collect();
+        let mut due: Vec<_> = self.due_for(keys, now, source).collect();
         due.sort_unstable_by_key(|held| (held.checked_through, Reverse(held.answered_at)));
         due.iter().take(MAX_FORMERS).map(|held| held.latest.group).collect()
     }
@@ -199,11 +215,9 @@ impl Receipts {
             let (listed, keys) = (formers.groups.clone(), formers.keys.clone());
             listed.into_iter().for_each(|former| self.note_unrouted(former, &keys));
         }
-        let left_out = self.groups.values().filter(|held| {
-            Some(held.latest.group) != group
-                && held.is_due_for(keys, now, source)
-                && !held.is_among(presented)
-        });
+        let left_out = self
+            .due_for(keys, now, source)
+            .filter(|held| Some(held.latest.group) != group && !held.is_among(presented));
         left_out.map(|held| held.checked_through.saturating_add(1)).min().unwrap_or(0)
     }
 
@@ -218,16 +232,14 @@ impl Receipts {
         source: Source,
     ) -> bool {
         let is_behind =
-            |held: &&mut Held| held.checked_through < receipt.date() && held.latest.group != receipt.group;
-        let mut are_any_left = false;
-        for held in self.groups.values_mut().filter(is_behind) {
-            if held.is_among(presented) {
+            |held: &Held| held.checked_through < receipt.date() && held.latest.group != receipt.group;
+        for accepted in presented.receipts() {
+            let held = self.groups.get_mut(&accepted.group);
+            if let Some(held) = held.filter(|held| is_behind(held) && held.is_among(presented)) {
                 held.checked_through = receipt.date();
-            } else {
-                are_any_left |= held.is_due_for(keys, now, source);
             }
         }
-        are_any_left
+        self.due_for(keys, now, source).any(is_behind)
     }
 
     /// Returns the hash with which the group has just answered the router, if it has.
@@ -333,8 +345,9 @@ impl Receipts {
     fn add(&mut self, latest: Receipt) -> usize {
         if self.groups.len() >= MAX_GROUPS
             && let Some(stalest) = (0..self.groups.len()).min_by_key(|&place| self.groups[place].answered_at)
+            && let Some((group, Held { unrouted: Some(keys), .. })) = self.groups.swap_remove_index(stalest)
         {
-            self.groups.swap_remove_index(stalest);
+            self.unrouted.remove(&(keys.high, group));
         }
         let held = Held {
             latest,
@@ -365,10 +378,6 @@ impl Held {
             presented.receipts().iter().any(|other| (other.group, other.hash) == (held.group, held.hash))
         };
         self.receipts().all(is_presented)
-    }
-
-    fn is_due_for(&self, keys: &Fences, now: Time, source: Source) -> bool {
-        self.unrouted.as_ref().is_some_and(|all| !self.is_trusted(now, source) && all.overlaps(keys))
     }
 
     fn is_trusted(&self, now: Time, (router, _): Source) -> bool {
@@ -427,6 +436,30 @@ mod tests {
 
     fn receipt(hash: u64, index: u64) -> Receipt {
         Receipt { group: GROUP, index, hash, recovery: 0 }
+    }
+
+    #[test]
+    fn the_index_finds_exactly_the_ranges_that_overlap_even_after_groups_are_forgotten() {
+        let (mut receipts, [source, _], mut rng) =
+            (Receipts::default(), connections(), fastrand::Rng::with_seed(1));
+        let mut draw_keys = |width| {
+            let low = rng.u16(..1000);
+            let high = Some((low + rng.u16(1..width)).to_be_bytes()).filter(|_| rng.u8(..) > 0);
+            Fences::new(&low.to_be_bytes(), high.as_ref().map(|high| &high[..]))
+        };
+        for group in (0..MAX_GROUPS as u32 + 100).map(GroupId) {
+            receipts.keep(Receipt { group, ..receipt(7, 20) }, &Seen::default(), START, source, false);
+            (0..group.0 % 3).for_each(|_| receipts.note_unrouted(group, &draw_keys(5)));
+        }
+        for keys in (0..50).map(|_| draw_keys(3)) {
+            let overlaps = |held: &&Held| held.unrouted.as_ref().is_some_and(|all| all.overlaps(&keys));
+            let group = |held: &Held| held.latest.group;
+            let mut found: Vec<_> =
+                receipts.due_for(&keys, START + QUICKEST_ROLLBACK, source).map(group).collect();
+            let mut expected: Vec<_> = receipts.groups.values().filter(overlaps).map(group).collect();
+            [&mut found, &mut expected].into_iter().for_each(|groups| groups.sort());
+            assert_eq!(found, expected);
+        }
     }
 
     #[test]
