@@ -15,7 +15,7 @@
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were found to be unusable. They are given up when the disk is full, once the machine has released them |
 //!
-//! One thread writes the log and the watermark, one writes the store, one lays out segments, and a few read pages.
+//! One thread writes the log, one the watermark beside it, one writes the store, one lays out segments, and a few read pages.
 //! Only the log's wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
 
 mod ballast;

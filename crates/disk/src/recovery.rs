@@ -85,7 +85,7 @@ pub(crate) fn recover(
     watermark_file: Option<&Watermark>,
 ) -> Result<(Log, Store, Recovered)> {
     let (stamp_files, stamps, failed_read) = StampFiles::open(context)?;
-    let (mut stamp, (mut found_store, found_log)) = match (find(context, &stamps)?, failed_read) {
+    let (mut stamp, (mut found_store, mut found_log)) = match (find(context, &stamps)?, failed_read) {
         (Some(found), _) => found,
         // The file that could not be read may lead to a sound store.
         (None, Some(error)) => return Err(error),
@@ -102,6 +102,7 @@ pub(crate) fn recover(
     let watermark = watermark_file.and_then(Watermark::mark).cloned();
     let watermark_place = watermark_file.map(Watermark::place).unwrap_or_default();
 
+    watermark_file.and_then(Watermark::frame_copy).into_iter().for_each(|copy| found_log.complete(copy));
     found_log.rewrite_unreadable(mark.iter().chain(&watermark))?;
     stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
     stamp_files.write(&stamp)?;

@@ -20,6 +20,7 @@ pub const NOTHING_LOST: &str = "two processes that serve have every acknowledged
 
 pub const VOUCHED: &str = "an operator's word would let a process take part";
 pub const LAG_HIDES: &str = "a power cut would hide that a disk has gone back by a write";
+pub const MENDED: &str = "a disk that lacks its last write is completed from its watermark";
 pub const TIED: &str = "two claims of one number meet";
 pub const SPARE_SERVES: &str = "the spare takes part";
 
@@ -33,6 +34,8 @@ pub enum Flaw {
     EqualClaimWins,
     /// A later claim always has a higher number.
     ClaimsGoByTheClock,
+    /// A watermark has no copy of the last write, and a disk that lacks only that is taken to have been interrupted.
+    LastWriteMayBeTorn,
     /// An operator vouches for a computer that was restored. This is a limit of the design.
     FalseWord,
 }
@@ -72,6 +75,8 @@ struct Disk {
 struct Mark {
     contents: Contents,
     is_proof: bool,
+    /// A watermark's copy of the last write, as the contents that it can complete.
+    completes: Option<Contents>,
 }
 
 /// What a process can say for its disk.
@@ -121,6 +126,8 @@ pub enum Fault {
     Reboot,
     PowerCut,
     PowerCutAndRestoreData,
+    /// The last write is in the watermark, and is missing from the log or damaged there.
+    PowerCutTearsLog,
     BareComputer,
     RestoreData,
     RebootAndRestoreData,
@@ -167,8 +174,13 @@ impl Computer {
     }
 
     fn write_marks(&mut self) {
-        let mark = |needed| Mark { contents: self.disk.contents, is_proof: self.evidence >= Some(needed) };
-        (self.mark, self.watermark) = (mark(Evidence::Proven), mark(Evidence::Watermark));
+        let (contents, before) = (self.disk.contents, self.watermark.contents);
+        let mark = |needed| Mark { contents, is_proof: self.evidence >= Some(needed), completes: None };
+        // Only the copy of an appended write is modelled. Those of claims would multiply the states.
+        let completes =
+            Some(before).filter(|before| before.log < contents.log && before.claims == contents.claims);
+        (self.mark, self.watermark) =
+            (mark(Evidence::Proven), Mark { completes, ..mark(Evidence::Watermark) });
     }
 
     fn set_evidence(&mut self, evidence: Evidence) {
@@ -192,6 +204,12 @@ impl Proofs {
     }
 
     fn start(&self, computer: &mut Computer) {
+        let Computer { disk, watermark, .. } = computer;
+        if watermark.completes == Some(disk.contents) && self.has(Flaw::LastWriteMayBeTorn) {
+            watermark.contents = disk.contents;
+        } else if watermark.completes == Some(disk.contents) {
+            disk.contents = watermark.contents;
+        }
         let Computer { disk: Disk { contents, has_lost_data }, mark, watermark, .. } = *computer;
         if has_lost_data || mark.is_ahead_of(contents) || watermark.is_ahead_of(contents) {
             return computer.admit_loss();
@@ -210,6 +228,10 @@ impl Proofs {
             Fault::Reboot => before.evidence.and(Some(Computer { mark: bare.mark, ..before }))?,
             Fault::PowerCut => before.evidence.and(Some(before.after_power_cut()))?,
             Fault::PowerCutAndRestoreData => Computer { disk: image?.0, ..before.after_power_cut() },
+            Fault::PowerCutTearsLog => {
+                let disk = Disk { contents: before.watermark.completes?, ..before.disk };
+                Computer { disk, mark: bare.mark, ..before }
+            }
             Fault::BareComputer => Computer { disk: Disk { has_lost_data: true, ..bare.disk }, ..bare },
             Fault::RestoreData => Computer { disk: image?.0, ..before },
             Fault::RebootAndRestoreData => Computer { disk: image?.0, mark: bare.mark, ..before },
@@ -217,10 +239,13 @@ impl Proofs {
             Fault::RestoreImage => Computer { disk: image?.0, watermark: image?.1, ..bare },
         };
         self.start(&mut after);
+        // Each start draws a new key for its copies.
+        after.watermark.completes = None;
         let seems_sound = |computer: Computer| computer.evidence >= Some(Evidence::Watermark);
-        let is_rollback = !matches!(fault, Fault::Crash | Fault::Reboot | Fault::PowerCut)
-            && seems_sound(after)
-            && (after.disk != before.disk || !seems_sound(before) || id == SPARE);
+        let is_rollback =
+            !matches!(fault, Fault::Crash | Fault::Reboot | Fault::PowerCut | Fault::PowerCutTearsLog)
+                && seems_sound(after)
+                && (after.disk != before.disk || !seems_sound(before) || id == SPARE);
         world.computers[id] = Computer { is_rolled_back: before.is_rolled_back || is_rollback, ..after };
         world.faults += 1;
         world.rollbacks += u8::from(is_rollback);
@@ -324,6 +349,7 @@ impl Model for Proofs {
             Reboot,
             PowerCut,
             PowerCutAndRestoreData,
+            PowerCutTearsLog,
             BareComputer,
             RestoreData,
             RebootAndRestoreData,
@@ -377,6 +403,11 @@ impl Model for Proofs {
                     model.suffer(&mut after, 0, fault).is_some() && after.rollbacks > world.rollbacks
                 };
                 is_rollback(Fault::PowerCutAndRestoreData) && !is_rollback(Fault::RebootAndRestoreData)
+            }),
+            Check::sometimes(MENDED, |model, world| {
+                let mut after = world.clone();
+                model.suffer(&mut after, 0, Fault::PowerCutTearsLog).is_some()
+                    && after.computers[0].evidence == Some(Evidence::Watermark)
             }),
             Check::sometimes(TIED, |_, world| world.computers[1].disk.contents.claims[0].claimant == NOBODY),
             Check::sometimes(SPARE_SERVES, |_, world| world.computers[SPARE].is_proven()),

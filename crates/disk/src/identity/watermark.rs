@@ -1,7 +1,7 @@
 //! The watermark: a copy of the mark that is synced to another disk, and so outlives a reboot.
 //!
-//! It is synced after the log's sync and before that sync is reported, so it covers everything that the machine
-//! has promised and nothing that the log may lack.
+//! It is synced before a batch is reported, so it covers everything that the machine has promised. It covers nothing that
+//! a start may find the log to lack: it is written after the log's sync, or else with a [copy](FrameCopy) of the frame.
 //!
 //! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
 //! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
@@ -29,14 +29,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, Result};
-use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, create_dir_durably, retry_read};
+use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
 use crate::identity::mark::MarkFile;
+use crate::log::FrameCopy;
 use crate::note::Note;
 use crate::seal::{seal, unseal};
 
 const LINK_FILE: &str = "watermark.link";
 /// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
 const SLOT_BYTES: usize = 64 << 10;
+/// More than a slot takes besides its mark and its copy of a frame.
+const SLOT_OVERHEAD_BYTES: usize = 256;
 /// Neither slot uses its last sector. In that of the second, earlier builds noted their [progress](read_progress).
 const PROGRESS_OFFSET: usize = 2 * SLOT_BYTES - SECTOR_BYTES;
 /// The types that `statfs` gives for ext4, XFS and tmpfs, on which a file is known to keep its time of creation. On Btrfs,
@@ -68,7 +71,8 @@ struct Link {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct WatermarkId(u64);
 
-/// One value of the watermark. On disk it is followed by [`Watermark::created`], which earlier builds neither write nor read.
+/// One value of the watermark. On disk it is followed by [`Watermark::created`], and then by any [`Watermark::copy`].
+/// Earlier builds neither write nor read those.
 #[derive(Clone, Serialize, Deserialize)]
 struct Slot {
     id: WatermarkId,
@@ -88,6 +92,9 @@ pub(crate) struct Watermark {
     /// What was found in the file had been written to another.
     is_copy: bool,
     slot: Slot,
+    /// The frame that has the slot's last batches, if it was written beside the slot.
+    copy: Option<FrameCopy>,
+    buffer: Vec<u8>,
     link: Arc<Note>,
     _lock: Lock,
 }
@@ -161,11 +168,14 @@ impl Watermark {
         let mut bytes = vec![0; size.min(PROGRESS_OFFSET)];
         retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| {
-            let without_time = |_| unseal::<Slot>(bytes).map(|slot| (slot, None));
-            unseal::<(Slot, Option<u64>)>(bytes).or_else(without_time).ok()
+            let with_copy = unseal(bytes).map(|(slot, time, copy)| (slot, time, Some(copy)));
+            let without_copy = |_| unseal(bytes).map(|(slot, time)| (slot, time, None));
+            let without_time = |_| unseal::<Slot>(bytes).map(|slot| (slot, None::<u64>, None));
+            with_copy.or_else(without_copy).or_else(without_time).ok()
         });
-        let blank = || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None);
-        let (mut slot, recorded) = slots.max_by_key(|(slot, _)| slot.number).unwrap_or_else(blank);
+        let blank =
+            || (Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None }, None, None);
+        let (mut slot, recorded, copy) = slots.max_by_key(|(slot, ..)| slot.number).unwrap_or_else(blank);
         if let Some((mark, (start, synced))) = slot.mark.as_mut().zip(read_progress(&*file))
             && mark.start == start
         {
@@ -186,6 +196,8 @@ impl Watermark {
             path: path.to_owned(),
             file,
             slot,
+            copy,
+            buffer: Vec::new(),
             link,
             _lock,
         })
@@ -194,6 +206,15 @@ impl Watermark {
     /// The mark that the watermark holds, unless it was missing, damaged or stale.
     pub fn mark(&self) -> Option<&Mark> {
         self.slot.mark.as_ref()
+    }
+
+    pub fn frame_copy(&self) -> Option<&FrameCopy> {
+        self.copy.as_ref()
+    }
+
+    /// Whether a slot can hold this mark and the copy of a frame of so many bytes.
+    pub fn has_room_for(&self, mark: &Mark, frame_bytes: usize) -> bool {
+        seal(mark).len() + frame_bytes + SLOT_OVERHEAD_BYTES <= SLOT_BYTES - SECTOR_BYTES
     }
 
     /// Returns the note that holds the link, for the scrub.
@@ -235,9 +256,9 @@ impl Watermark {
         }
     }
 
-    /// Makes `mark` durable.
-    pub fn save(&mut self, mark: Mark) -> Result<()> {
-        self.slot.mark = Some(mark);
+    /// Makes `mark` durable. All its batches must be synced in the log, or be in the `copy`.
+    pub fn save(&mut self, mark: Mark, copy: Option<FrameCopy>) -> Result<()> {
+        (self.slot.mark, self.copy) = (Some(mark), copy);
         self.write_next_slot(SECTOR_BYTES)
     }
 
@@ -252,13 +273,19 @@ impl Watermark {
     /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it. If that fails, it stays the older.
     fn write_next_slot(&mut self, unit: usize) -> Result<()> {
         let next = Slot { number: self.slot.number + 1, ..self.slot.clone() };
-        let mut sealed = seal(&(&next, self.created));
+        let sealed = match &self.copy {
+            Some(copy) => seal(&(&next, self.created, copy)),
+            None => seal(&(&next, self.created)),
+        };
         assert!(
             sealed.len() <= SLOT_BYTES - SECTOR_BYTES,
             "a machine has far fewer groups than fit in a slot"
         );
-        sealed.resize(sealed.len().next_multiple_of(unit), 0);
-        self.file.write(next.number % 2 * SLOT_BYTES as u64, &sealed).doing("write", &self.path)?;
+        let len = sealed.len().next_multiple_of(unit);
+        let sectors = &mut aligned(&mut self.buffer, len.next_power_of_two())[..len];
+        sectors[..sealed.len()].copy_from_slice(&sealed);
+        sectors[sealed.len()..].fill(0);
+        self.file.write_device(next.number % 2 * SLOT_BYTES as u64, sectors).doing("write", &self.path)?;
         self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)?;
         self.slot = next;
         Ok(())

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rightlink_protocol::storage::{LogSeq, Mark};
 
+use super::copy::FrameCopy;
 use super::file::{Head, LogFile};
-use super::frame::{RunId, SECTOR_BYTES};
-use super::scan::{Prefix, Run, Scanner};
+use super::frame::{self, RunId, SECTOR_BYTES};
+use super::scan::{Live, Prefix, Run, Scanner};
 use super::{FILE, HEAD_FILES, Log};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
@@ -33,6 +34,8 @@ pub(crate) struct FoundLog {
     prefix: Prefix,
     /// The offsets of the sectors that could not be read, and so were scanned as zeros.
     unreadable: Vec<u64>,
+    /// The frame that was taken from the watermark and is not in the file yet, with its offset there.
+    missing: Option<(u64, Vec<u8>)>,
 }
 
 impl FoundLog {
@@ -54,7 +57,8 @@ impl FoundLog {
         let (note, head) = Note::open::<Head>(context, &HEAD_FILES)?;
         let head = head.filter(|head| head.disk == disk);
         let mut lost = head.is_none();
-        let mut head = head.unwrap_or(Head { disk, len: 0, runs: Vec::new(), start: None });
+        let mut head =
+            head.unwrap_or(Head { disk, len: 0, runs: Vec::new(), start: None, ext: Default::default() });
 
         let len = file.len()?.min(head.len);
         lost |= len < head.len;
@@ -71,7 +75,29 @@ impl FoundLog {
 
         let mut prefix = scanner.finish();
         prefix.damaged |= lost;
-        Ok(FoundLog { context: context.clone(), file, note, head, prefix, unreadable })
+        Ok(FoundLog { context: context.clone(), file, note, head, prefix, unreadable, missing: None })
+    }
+
+    /// Adds the watermark's copy of a frame, if the log is sound and ends just where that frame was being written.
+    pub fn complete(&mut self, copy: &FrameCopy) {
+        let (head, prefix) = (&mut self.head, &mut self.prefix);
+        let Some((batches, run)) = head.ext.copy_key.and_then(|key| key.open(copy)).zip(head.runs.last())
+        else {
+            return;
+        };
+        // A checkpoint may cover the first few of them.
+        let known = prefix.last.next().0.checked_sub(copy.first.0).filter(|_| !prefix.damaged);
+        let Some(new @ [_, ..]) = known.and_then(|known| batches.get(known as usize..)) else { return };
+        let parts = new.iter().map(|batch| &batch[..]);
+        let mut bytes = vec![0; frame::encoded_len(parts.clone()).next_multiple_of(SECTOR_BYTES)];
+        frame::encode(run.id, prefix.last.next(), parts, &mut bytes);
+        let extent =
+            Space::around(0, prefix.frames.iter().map(|frame| frame.extent)).allocate(bytes.len() as u64);
+        prefix.batches.extend_from_slice(new);
+        prefix.last = LogSeq(prefix.last.0 + new.len() as u64);
+        prefix.frames.push(Live { run: run.id, last: prefix.last, extent });
+        head.len = head.len.max(extent.end());
+        self.missing = Some((extent.offset, bytes));
     }
 
     /// Writes zeros over the sectors that could not be read, if the marks show that they held nothing that was confirmed.
@@ -107,7 +133,10 @@ impl FoundLog {
 
     /// Cuts off whatever follows the valid prefix, and begins a new run.
     pub fn resume(self, mark: MarkFile, start: Start) -> Result<(Log, Vec<Bytes>)> {
-        let FoundLog { context, file, note, mut head, prefix, .. } = self;
+        let FoundLog { context, file, note, mut head, prefix, missing, .. } = self;
+        // The file is synced before the new head gives up the key to the copy.
+        missing.into_iter().try_for_each(|(offset, frame)| file.write(offset, &frame))?;
+        head.ext.copy_key = None;
         let cut_after_last_live_frame = |run: &Run| {
             let frame = prefix.frames.iter().rfind(|frame| frame.run == run.id)?;
             Some(Run { id: run.id, cut: Some(frame.last) })
@@ -121,7 +150,8 @@ impl FoundLog {
         let file = LogFile::resume(file, note, head)?;
         let space = Space::around(0, prefix.frames.iter().map(|frame| frame.extent));
         let live = prefix.frames.iter().map(|frame| (prefix.last, frame.extent)).collect();
-        let mut log = Log { context, file, mark, run, last: prefix.last, live, space, room: None };
+        let mut log =
+            Log { context, file, mark, run, last: prefix.last, live, space, room: None, partner: None };
         if runs.len() > MAX_RUNS {
             merge_two_runs(&mut log, runs, &prefix.batches)?;
         }
@@ -158,7 +188,9 @@ fn merge_two_runs(log: &mut Log, mut runs: Vec<Run>, batches: &[Bytes]) -> Resul
 
     let merged = Run { id: RunId(fastrand::u64(..)), cut: runs[first + 1].cut };
     let first_batch = LogSeq(covered + bounds[first] as u64).next();
-    log.write_frame(merged.id, first_batch, pair(first).iter().map(|batch| &batch[..]))?;
+    let parts = pair(first).iter().map(|batch| &batch[..]);
+    let extent = log.place_frame(frame::encoded_len(parts.clone()))?;
+    log.file.write(extent, |out| frame::encode(merged.id, first_batch, parts, out))?;
     runs.splice(first..first + 2, [merged]);
     log.file.set_runs(runs)
 }

@@ -1,5 +1,6 @@
 //! The disk, on real files and on a file system in memory.
 
+mod copies;
 mod crashes;
 mod damaged_log;
 mod damaged_store;

@@ -5,12 +5,12 @@ const TWO_FAULTS: Proofs = Proofs { faults: 2, rollbacks: 1, imaged: 1, claims: 
 
 #[test]
 fn two_faults_of_which_one_is_a_rollback() {
-    verify(TWO_FAULTS, &[VOUCHED, LAG_HIDES, TIED, SPARE_SERVES]);
+    verify(TWO_FAULTS, &[VOUCHED, LAG_HIDES, MENDED, TIED, SPARE_SERVES]);
 }
 
 #[test]
 fn three_faults_of_which_one_is_a_rollback() {
-    verify(Proofs { faults: 3, claims: 2, ..TWO_FAULTS }, &[VOUCHED, LAG_HIDES, TIED, SPARE_SERVES]);
+    verify(Proofs { faults: 3, claims: 2, ..TWO_FAULTS }, &[VOUCHED, LAG_HIDES, MENDED, TIED, SPARE_SERVES]);
 }
 
 #[test]
@@ -22,6 +22,7 @@ fn every_flaw_is_caught() {
         VouchCoversACopy,
         EqualClaimWins,
         ClaimsGoByTheClock,
+        LastWriteMayBeTorn,
     ] {
         refute(Proofs { flaw: Some(flaw), ..TWO_FAULTS }, NOTHING_LOST);
     }

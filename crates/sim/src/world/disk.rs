@@ -603,10 +603,12 @@ impl Disk {
         self.wipe = None;
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
-        appends
-            .iter()
-            .take(if fits { landed.0 } else { 0 })
-            .try_for_each(|batch| self.image.append(batch))?;
+        let landed_batches = || appends.iter().take(if fits { landed.0 } else { 0 });
+        landed_batches().try_for_each(|batch| self.image.append(batch))?;
+        // The watermark is written beside the log, so it can be ahead of the mark. The log is then completed from its copy.
+        if let Some(batch) = landed_batches().next_back().filter(|batch| batch.seq.0.is_multiple_of(2)) {
+            self.watermark.iter_mut().for_each(|kept| kept.mark = Some(batch.mark.clone()));
+        }
         stores.into_iter().take(landed.1).try_for_each(|write| self.image.store(write))
     }
 }

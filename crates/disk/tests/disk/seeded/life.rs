@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rightlink_disk::fs::Call;
 use rightlink_disk::{Disk, DiskError, Options};
+use rightlink_protocol::Format;
 use rightlink_protocol::storage::segment::{PartRequest, Share};
 use rightlink_protocol::storage::*;
 use rightlink_tree::{LeafLimits, Point};
@@ -19,6 +20,8 @@ use crate::rig::{mark, noise, page};
 const STUCK: Duration = Duration::from_secs(120);
 /// A full disk may wait for ever. After this much silence it is given room, or it crashes.
 const FULL_WAIT: Duration = Duration::from_millis(20);
+
+const UPGRADE_AT: u64 = 40;
 
 /// What the disk's threads tell the workload.
 pub enum Notice {
@@ -59,7 +62,11 @@ impl Life<'_> {
                 world.has_unrepaired_copy &=
                     !faults.failed().is_empty() || world.is_full || faults.has_died();
                 let mut life = Life { world, disk, notices, faults, unanswered_reads: 0, is_stalled: false };
-                let _ = life.work(steps);
+                // From format 10 on, the watermark is written beside the log. The first few lives are without that.
+                let is_upgraded = life.world.has_marks && life.world.oracle.submitted >= UPGRADE_AT;
+                if !is_upgraded || life.disk.raise_format(Format::V10).is_ok() {
+                    let _ = life.work(steps);
+                }
                 life.kill();
             }
             Err(error) => {
