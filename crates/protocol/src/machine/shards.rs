@@ -70,6 +70,16 @@ impl Machine {
         self.env.storage.cache.handle_metadata_elsewhere(bytes);
     }
 
+    /// Returns how much of its part of the node's cache the machine leaves unused. It is negative while it borrows.
+    pub fn unused_cache_bytes(&self) -> isize {
+        self.env.storage.cache.unused_bytes()
+    }
+
+    /// Takes the sum of [`Machine::unused_cache_bytes`] over the node's other shards, which this one may borrow.
+    pub fn handle_unused_cache_elsewhere(&mut self, bytes: usize) {
+        self.env.storage.cache.handle_unused_elsewhere(bytes);
+    }
+
     /// Returns the memory that the machine's cached leaves take.
     pub fn cache_bytes(&self) -> usize {
         self.env.storage.cache.bytes()

@@ -32,6 +32,7 @@ use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::Member;
 use crate::runtime::memory::Memory;
 use crate::runtime::notice::Notice;
+use crate::runtime::pinning::CoreRequests;
 use crate::runtime::shards::{Order, ShardState, Shards};
 
 /// Serving the first number takes about half a millisecond. Long turns cost less for each request, so a turn takes more of
@@ -58,6 +59,8 @@ pub struct Node {
     pub dir: PathBuf,
     /// What `--shards` says.
     pub shards: Option<usize>,
+    /// How many the process could use at its start. A thread that is pinned would count only its own.
+    pub cores: usize,
     pub memory: Memory,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
@@ -87,6 +90,7 @@ pub struct Host {
     pub clients: Clients,
     pub readings: Readings,
     pub directory: Directory,
+    pub core_requests: CoreRequests,
 }
 
 impl Host {
@@ -326,6 +330,7 @@ impl Driver {
             member.handle_saturation(share);
         }
         clients.follow_load(now, waiting);
+        self.host.core_requests.set(clients.is_busy_without_help());
     }
 
     /// Sleeps until there is something to do.

@@ -138,7 +138,7 @@ impl Member {
             limits: Default::default(),
         };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = node.cores;
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
         offer_receipt_key(&mut machine, &node);
@@ -356,6 +356,8 @@ impl Member {
             self.machine.handle_memory(bytes);
             let elsewhere = self.node.memory.exchange_metadata(self.shard, self.machine.metadata_bytes());
             self.machine.handle_metadata_elsewhere(elsewhere);
+            let unused = self.node.memory.exchange_unused(self.shard, self.machine.unused_cache_bytes());
+            self.machine.handle_unused_cache_elsewhere(unused);
         }
         self.machine.handle_latency(self.readings.take_slowest());
         if self.machine.poll_messages(self.time(now), &mut self.effects) {

@@ -1,7 +1,7 @@
 //! Dividing the process's memory among its shards.
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicIsize, AtomicUsize};
 
 use rightlink_protocol::roster::MAX_SHARDS;
 
@@ -13,6 +13,7 @@ pub struct Memory {
     shards: AtomicUsize,
     cached: [AtomicUsize; MAX_SHARDS],
     metadata: [AtomicUsize; MAX_SHARDS],
+    unused: [AtomicIsize; MAX_SHARDS],
     /// Each shard's part of the other memory, by the last reading, and how many readings there have been.
     uncached: AtomicUsize,
     readings: AtomicUsize,
@@ -20,8 +21,8 @@ pub struct Memory {
 
 impl Memory {
     pub fn new(cache_bytes: usize, take_reading: fn() -> Option<usize>) -> Memory {
-        let (cached, metadata, uncached, readings) = Default::default();
-        Memory { cache_bytes, take_reading, shards: 1.into(), cached, metadata, uncached, readings }
+        let (cached, metadata, unused, uncached, readings) = Default::default();
+        Memory { cache_bytes, take_reading, shards: 1.into(), cached, metadata, unused, uncached, readings }
     }
 
     pub fn add_shard(&self) {
@@ -32,6 +33,12 @@ impl Memory {
     pub fn exchange_metadata(&self, shard: usize, bytes: usize) -> usize {
         self.metadata[shard].store(bytes, Relaxed);
         self.metadata.iter().map(|bytes| bytes.load(Relaxed)).sum::<usize>() - bytes
+    }
+
+    /// Takes the `bytes` of its cache that a shard leaves unused, and returns what all the others leave and have not borrowed.
+    pub fn exchange_unused(&self, shard: usize, bytes: isize) -> usize {
+        self.unused[shard].store(bytes, Relaxed);
+        (self.unused.iter().map(|bytes| bytes.load(Relaxed)).sum::<isize>() - bytes).max(0) as usize
     }
 
     /// Takes what a shard has `cached`, and returns what it answers for if there has been a reading since the one that it has `seen`.

@@ -56,6 +56,8 @@ pub struct Cache {
     metadata_bytes: usize,
     /// That of the node's other shards together, if the driver tells it.
     metadata_bytes_elsewhere: Option<usize>,
+    /// What those leave unused of their parts of the cache. This one may fill it until they want it.
+    unused_elsewhere: usize,
 }
 
 impl Cache {
@@ -71,6 +73,7 @@ impl Cache {
             admitted_since_trim: 0,
             metadata_bytes: 0,
             metadata_bytes_elsewhere: None,
+            unused_elsewhere: 0,
         }
     }
 
@@ -128,8 +131,21 @@ impl Cache {
         self.measured_bytes.map(|measured| measured + COPIES_TO_COME * self.unsynced_bytes)
     }
 
-    fn limit(&self) -> usize {
+    fn own_limit(&self) -> usize {
         self.size().min(self.spare_bytes().saturating_add(self.size() / LEAST_SHARE))
+    }
+
+    fn limit(&self) -> usize {
+        self.own_limit().saturating_add(self.unused_elsewhere)
+    }
+
+    pub fn unused_bytes(&self) -> isize {
+        // No computer has so much, and the shards' sum must not overflow.
+        self.own_limit().min(1 << 50) as isize - self.bytes as isize
+    }
+
+    pub fn handle_unused_elsewhere(&mut self, bytes: usize) {
+        self.unused_elsewhere = bytes;
     }
 
     /// Returns how much more the other uses of memory could take if the cache gave up all that it can.

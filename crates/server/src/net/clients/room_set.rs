@@ -121,7 +121,7 @@ impl RoomSet {
                 bytes += large_reply_bytes(&response);
                 room.reply(client, response);
             }
-            room.flush();
+            room.flush(exchange);
             exchange.note_written(bytes);
         }
     }
