@@ -31,6 +31,7 @@ that the work began from.
 |---|---|
 | [log](log.md), [page-store](page-store.md) | Files of our own, against `raft-engine` and `redb` |
 | [disk-faults](disk-faults.md) | Failed reads, failed starts, torn sectors and flipped bits, and a file system that draws them |
+| [one-wait-for-the-disk](one-wait-for-the-disk.md) | Writing the log and the watermark at once, with a copy of the frame |
 | [write-path-disk](write-path-disk.md) | The watermark's sync leaves a write's path, the log is written ahead, and the store keeps pace with large values |
 | [full-disks](full-disks.md) | Keeping room for an election when the disk has none |
 | [index](index.md) | Where the bytes written went, and an index that is only appended to |
@@ -48,6 +49,7 @@ that the work began from.
 | [installing](installing.md) | Packages, a StatefulSet that keeps the mark, and what two cores showed |
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
+| [a-core-for-each-shard](a-core-for-each-shard.md) | Pinning, connections that follow their requests, one cache, and guided builds |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and shards: several protocol threads in one node |
 | [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [pipelined-tail](pipelined-tail.md) | The tail at 900,000 a second: the generator, the number of shards, and cold reads |

@@ -81,3 +81,24 @@ So a node adds half a millisecond to the round trip that it must make. About 3 m
 3. **A count leaves the cluster idle.** It had not ended after 45 s, although the check read every page three times in 21.
 
 Two smaller ones showed too. While pipelined clients' searches were forwarded, the nodes spent 6 cores on dialling each other and on handshakes. And 9,000 direct scanners took 20 s to settle.
+
+The first gap has been narrowed: the ranges are now kept in the order of their high keys, so a request for recent keys looks only at the few groups that reach so far. The full size has not been run again.
+
+## Three nodes on one computer
+
+This is the same program on an idle 32-core EPYC, with three nodes on 8 cores, one disk, default settings and 14 pipelined clients. No time was stolen, and each row is one run. The three nodes are one *machine* here, so there is no tail of machines.
+
+| Phase | Served | The limit | Request: median; p99, ms | Within a node: median; p99, ms | Computing; sending; disk; other; stolen; idle, % | Waiting for a core, % of running | Why the slow requests were slow |
+|---|---|---|---|---|---|---|---|
+| 500,000/s for 300 s | All, at 12.4 µs each | 1.1 ms (f), and 3.4 µs | 6.0; 49 | Read 2.4; 34. Write 4.9; 38 | 47; 20; 23; 0; 0; 11 | 46 | More work, once the data had outgrown the cache. Each 10 s had a p99 of 7 to 10 ms up to 100 s, and then of 19 to 113 |
+| 1,600,000/s for 10 s | 1,062,000/s, at 4.9 µs | 2,700,000/s (g) | 81; timeouts | Read 44; 69. Write 51; 77 | 49; 9; 9; 0; 0; 34 | 26 | Three threads were full while a third of the cores' time was idle |
+
+- (f) A bare exchange at that rate took 0.65 ms and 3.4 µs, an idle one 0.14 ms, and a sync 0.27.
+- (g) 3.0 µs for each operation: 1.4 to 1.7 for the exchange, 1.0 in three replicas' leaves and 0.3 for pages.
+
+| At 500,000/s: median; p99, ms | Queued for the machine's thread | Served, after a round or a commit | Until the reply is encoded |
+|---|---|---|---|
+| Reads | 0.45; 21 | 1.5; 12 | 0.26; 2.9 |
+| Writes | 0.45; 22 | 3.9; 20 | 0.23; 2.7 |
+
+The slowest requests waited for the one thread of their node, which was busy for 91% of the time. A typical write waited 2.4 ms longer than a read, for a disk that was 87% busy with 16,600 writes a second.
