@@ -32,4 +32,4 @@ The slots are now written directly, as the log is.
 ## What checks it
 
 `disk/tests/disk/copies.rs` cuts the power at each step of a start that completes a log. The disk's seeded test now upgrades to format 10 early in each seed that has a watermark.
-The model has a power cut that takes the last write from the log, and the simulator's crashes can leave the watermark ahead of the mark. The model copies only appended writes: copying claims too gave 1.5 million states for two faults, which held, and too many for three.
+The model has a power cut that takes the last write from the log, and the simulator's crashes can leave the watermark ahead of the mark. The model copies only appended writes: with claims too, two faults held in 1.5 million states, but three took too long.
