@@ -16,7 +16,7 @@ A watermark that is ahead of its log says that the disk has gone back. If both a
 
 The copy is under the slot's checksum, so a torn slot counts for nothing and the older one decides, as before. A slot has 60 KiB. A larger frame keeps the old order, as does a directory of format 9, which the last release may open again.
 
-**The copy is encrypted.** The watermark is on another disk, by default the system's, which nobody expects to hold records or to need erasing. The key is drawn for each run of the log and is kept only in the log's head.
+**The copy is encrypted.** The watermark is on another disk, by default the system's, which nobody expects to hold records or to need erasing. The key is drawn for each run of the log and is kept only in the log's head. A purge replaces it.
 That also settles which log a copy belongs to. One from before another start, or from another disk, cannot be opened, so a frame that a start has cut off never returns.
 
 ## Who writes the two files

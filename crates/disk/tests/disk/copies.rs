@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole, replace_durably};
 use rightlink_disk::{Disk, DiskError, Options};
 use rightlink_protocol::Format;
-use rightlink_protocol::storage::{DiskEvent, LogSeq, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogSeq, Recovered};
 
 use crate::rig::{Open, batch, batches, mark, noise};
 
@@ -109,6 +109,18 @@ fn a_frame_that_a_start_has_given_up_does_not_come_back() {
     fs.remove(Path::new(WATERMARK)).unwrap();
     assert_eq!(start(&fs).1.log, batches(1..=2));
     replace_durably(&fs, Path::new(WATERMARK), &with_copy).unwrap();
+    assert_eq!(start(&fs).1.log, batches(1..=2));
+}
+
+#[test]
+fn a_wipe_leaves_no_copy_that_can_be_read() {
+    let (fs, open) = after_two_batches(0);
+    let before = read(&fs, LOG);
+    open.append_all(3..=3);
+    open.disk.submit(DiskRequest::Wipe(1));
+    assert!(matches!(open.event(), DiskEvent::Wiped(1)));
+    drop(open);
+    replace_durably(&fs, Path::new(LOG), &before).unwrap();
     assert_eq!(start(&fs).1.log, batches(1..=2));
 }
 
