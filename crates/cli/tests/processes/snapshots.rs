@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use rightlink_client::{AtomicOutcome, AtomicStep};
+use rightlink_client::{AtomicOutcome, AtomicStep, Fences, Scan};
 
 use crate::support::*;
 
@@ -143,6 +143,25 @@ async fn a_range_that_is_down_is_a_named_gap_even_once_it_is_back() {
     cluster.run(&format!("count --snapshot {id}")).fails(3, "No count is given");
     let scanned = cluster.run(&format!("scan --snapshot {id}")).fails(3, "cannot be read at this snapshot");
     assert!(scanned.stdout.starts_with("k100\tv\n") && !scanned.stdout.contains("k150"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_plain_scan_passes_in_one_page_what_was_deleted_under_a_snapshot() {
+    let cluster = Cluster::up(1, "--leaf-records 8");
+    cluster.run("hold balance 1h").succeeds();
+    let client = cluster.client().await;
+    put_all(&client, &(1000..7000).map(|n| (format!("k{n}").into(), "v".into())).collect()).await;
+    assert!(cluster.converged().await["leaves"].as_u64().unwrap() > 600);
+    open(&cluster, "");
+    cluster.run("delete --from k1001 --to k6999 --yes").succeeds();
+    client.put("k4000", "later").await.unwrap();
+    for reverse in [false, true] {
+        let page =
+            client.scan_page(Scan { reverse, ..Scan::of(&Fences::new(b"k", Some(b"l"))) }).await.unwrap();
+        let mut keys = Vec::from_iter(page.rows.iter().map(|(key, _)| key));
+        keys.sort();
+        assert_eq!((keys, &page.cursor), (vec![&b"k1000"[..], b"k4000", b"k6999"], &None));
+    }
 }
 
 #[test]

@@ -12,10 +12,12 @@ use crate::Index;
 use crate::base::planted::planted;
 use crate::env::Env;
 use crate::persist::{Cache, Pages, Unread};
-use crate::state::{GroupState, Node, Nodes};
+use crate::state::{GroupState, Leaf, Node, Nodes};
 
 /// Bounds the work of one page, when leaves are tiny or empty.
 const LEAVES_A_PAGE: usize = 256;
+/// Leaves that were emptied under a snapshot are not merged away until it ends. Passing one costs no search.
+const EMPTIED_LEAVES_A_PAGE: usize = 32_768;
 
 /// Why a read has no outcome.
 pub enum Miss {
@@ -64,6 +66,7 @@ impl<'a> Reader<'a> {
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
         let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Bytes>);
         let quiet_since = self.quiet_since;
+        let mut leaves_to_skip = EMPTIED_LEAVES_A_PAGE;
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
@@ -89,11 +92,31 @@ impl<'a> Reader<'a> {
             } else {
                 page.take_rightwards(records, positions, fences)
             };
+            if records.is_empty() && node.ext.past.has_layers() && self.view.is_none() {
+                cursor = cursor.and_then(|at| self.past_emptied(scan, at, &mut leaves_to_skip));
+            }
             if cursor.as_ref().is_none_or(|cursor| !has_keys_beyond(scan, cursor)) || page.is_full() {
                 break;
             }
         }
         Ok(page_of(page.rows.finish(), cursor, scan))
+    }
+
+    /// Moves the scan's cursor, which is at a fence, over the empty leaves that follow in this group.
+    #[cold]
+    fn past_emptied(&self, scan: &Scan, cursor: Bytes, most: &mut usize) -> Option<Bytes> {
+        let (from, to) = rest_of(scan, Some(&cursor));
+        let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
+        let rest =
+            self.nodes.extent(Level::LEAF, point).and_then(|keys| keys.intersect(&Fences::new(from, to)));
+        let mut leaves = rest.iter().flat_map(|rest| self.nodes.overlapping(Level::LEAF, rest));
+        let onward = std::iter::from_fn(|| if scan.reverse { leaves.next_back() } else { leaves.next() });
+        let is_empty = |node: &&Node| node.leaf().and_then(Leaf::image).is_some_and(|image| image.is_empty());
+        match onward.take(*most).take_while(is_empty).inspect(|_| *most -= 1).last().map(Node::fences) {
+            None => Some(cursor),
+            Some(last) if scan.reverse => Some(last.low.clone().into()),
+            Some(last) => last.high.key().cloned().map(Bytes::from),
+        }
     }
 
     /// See [`Nodes::fetch_key`].
