@@ -11,7 +11,8 @@ use crate::env::Env;
 use crate::persist::Unread;
 use crate::state::{GroupState, NodeKey};
 
-/// At how many leaves one tick looks, and how many when room is short.
+/// At how many leaves one tick looks: if the last one found nothing to do, if it did, and when room is short.
+const IDLE_LOOKS_A_TICK: usize = 8;
 const LOOKS_A_TICK: usize = 256;
 const HURRIED_LOOKS_A_TICK: usize = 2048;
 /// Clients' reads queue behind what is read for thinning, and wait while it is compared. A leaf counts as the least of these.
@@ -25,6 +26,7 @@ pub struct PastSweep {
     reading: Vec<NodeKey>,
     /// Bytes that were asked for and that no tick has paid for yet.
     owed_bytes: usize,
+    has_found_work: bool,
 }
 
 impl PastSweep {
@@ -35,7 +37,11 @@ impl PastSweep {
             return;
         }
         let is_short = env.health.disk_full || env.storage.cache.metadata(&env.limits).is_near_limit();
-        let looks = if is_short { HURRIED_LOOKS_A_TICK } else { LOOKS_A_TICK };
+        let looks = match std::mem::take(&mut self.has_found_work) {
+            _ if is_short => HURRIED_LOOKS_A_TICK,
+            true => LOOKS_A_TICK,
+            false => IDLE_LOOKS_A_TICK,
+        };
         let from = self.resume_after.take().map_or(Bound::Unbounded, Bound::Excluded);
         let stretch =
             Vec::from_iter(state.nodes.with_past().range((from, Bound::Unbounded)).take(looks).cloned());
@@ -50,13 +56,16 @@ impl PastSweep {
             } else if let Some(pruned) = past.pruned(&state.ledger.ext.pins) {
                 env.hasten_background_work();
                 state.nodes.set_past(&key, pruned);
-            } else if may_read && self.owed_bytes < BYTES_A_TICK && node.has_thick_past() {
+            } else if !node.has_thick_past() {
+                continue;
+            } else if may_read && self.owed_bytes < BYTES_A_TICK {
                 env.hasten_background_work();
                 self.owed_bytes += node.bytes().max(LEAST_BYTES);
                 if let Err(Unread::Reading(_)) = thin(&key, state, env) {
                     self.reading.push(key);
                 }
             }
+            self.has_found_work = true;
         }
     }
 }
