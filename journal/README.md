@@ -15,6 +15,7 @@ that the work began from.
 | [feed-at-a-snapshot](feed-at-a-snapshot.md) | Deleted keys without tombstones, increments that are consistent points, and rewinding |
 | [purge](purge.md) | Erasing a deleted value from every machine's files, without knowing where it has been |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
+| [many-extents](many-extents.md) | Asking whole groups, so that counts, backups and feeds cost the same after months of moves |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |

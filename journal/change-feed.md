@@ -92,7 +92,7 @@ With no reader those two builds took 6.16, 5.59 and 5.66 cores, and 5.78, 5.71 a
 
 ## What is left
 
-- A follower costs one request a second for each extent of its range, and its cursor has a piece for each. A month has thousands for each depot. One request for all of a group's extents would bound that. Nothing was measured at that size.
+- A range of many extents is now followed by [asking whole groups](many-extents.md).
 - A reader that is more than 16 MiB of its group's writes behind walks the leaves of its range.
 - A gRPC stream presents its cursor's receipts and none of its caller's, and stays with its machine even if that is cut off from the others.
 - A refusal that names no range holds back its whole span, which in a first read is all the keys that are left.

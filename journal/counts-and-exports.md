@@ -44,7 +44,7 @@ One run of `tools/measure-queries` of `7de6073a`, on three nodes with 8 cores of
 
 ## What is left
 
-- Cuts are asked for one extent after the other, so a count of a million extents takes as many round trips.
+- Cuts are asked for one extent after the other. Beyond a few, [all groups are asked at once](many-extents.md).
 - A leaf that has been saved from memory knows its exact size, but its row does not say so. One bit there would spare most of a count's reads.
 - `scan --reverse` reads one range at a time, and takes no span of time.
 - A count or an export from Python presents its client's receipts, but gives it no new ones.

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use rightlink_tree::{Fences, High};
-use rightlink_wire::{Bucket, Grouping, Seen, Wanted};
+use rightlink_wire::{Bucket, Grouping, Op, Outcome, Seen, Summary, Wanted};
 
+use crate::client::mismatch;
 use crate::selection::{Piece, SideBySide};
 use crate::{Client, Error, ScanError, Selection};
 
@@ -41,7 +42,8 @@ impl Client {
 
     /// Counts a part at a time, for a caller that shows progress or may have to carry on elsewhere.
     pub fn counter(&self, selection: Selection, grouping: Grouping) -> Counter {
-        Counter { pieces: SideBySide::new(self, selection, PIECE_BYTES), grouping }
+        let read = move |keys: &Fences| Op::Summary(Box::new(Summary::of(keys, Wanted::Counts(grouping))));
+        Counter { pieces: SideBySide::new(self, selection, PIECE_BYTES, read), grouping }
     }
 }
 
@@ -66,14 +68,21 @@ impl Counter {
 
 /// Returns the counts of the piece's first keys, and the keys that are left.
 async fn count_piece(
-    Piece { client, mut keys, seen, has_stray_text }: Piece,
+    Piece { client, mut keys, seen, has_stray_text, pages }: Piece,
     grouping: Grouping,
 ) -> Result<(Counts, Option<Fences>), Error> {
     let mut counts = Counts::new();
+    if !pages.is_empty() {
+        for page in pages {
+            let Outcome::Summary(page) = page else { return Err(mismatch(false)) };
+            add(&mut counts, page.counts);
+        }
+        return Ok((counts, None));
+    }
     while counts.len() < BUCKETS_A_PART {
         // Only a count by depot tells these scans from text. They are dated too late to have an hour.
         let asked = if has_stray_text { Grouping::Depot } else { grouping };
-        let mut page = client.summarise(&keys, Wanted::Counts(asked), &seen).await?;
+        let (mut page, _) = client.summarise(&keys, Wanted::Counts(asked), &seen).await?;
         page.counts.retain(|(bucket, _)| !has_stray_text || bucket.depot.is_some());
         if asked != grouping {
             page.counts.iter_mut().for_each(|(bucket, _)| *bucket = Bucket::default());

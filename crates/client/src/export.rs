@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Rows, RowsBuilder};
-use rightlink_wire::{Scan, Seen, parcel_of};
+use rightlink_wire::{Op, Outcome, Scan, Seen, parcel_of};
 use tokio::time::Instant;
 
+use crate::client::mismatch;
 use crate::selection::{Piece, SideBySide};
 use crate::{Client, Error, ScanError, Selection};
 
@@ -38,7 +39,8 @@ struct Reading {
 impl Client {
     /// Reads the selected records with the promises of [`Client::scan`], but several ranges at a time.
     pub fn export(&self, selection: Selection) -> Export {
-        let (pieces, quick) = (SideBySide::new(self, selection, PIECE_BYTES), self.timeout() / 8);
+        let pieces = SideBySide::new(self, selection, PIECE_BYTES, |keys| Op::Scan(Scan::of(keys)));
+        let quick = self.timeout() / 8;
         Export { pieces, pages: VecDeque::new(), failure: None, width: 1, max_width: MAX_WIDTH, quick }
     }
 }
@@ -51,7 +53,8 @@ impl Export {
     }
 
     /// Reads ahead by about so many bytes at most, in place of 16 MiB.
-    pub fn holding_at_most(self, bytes: usize) -> Export {
+    pub fn holding_at_most(mut self, bytes: usize) -> Export {
+        self.pieces.ahead_bytes = bytes / 2;
         Export { max_width: (bytes / MAX_HELD_BYTES).max(1), ..self }
     }
 
@@ -75,7 +78,10 @@ impl Export {
     }
 }
 
-async fn read_piece(Piece { client, keys, seen, has_stray_text }: Piece) -> Reading {
+async fn read_piece(Piece { client, keys, seen, has_stray_text, pages }: Piece) -> Reading {
+    if !pages.is_empty() {
+        return join(pages, keys);
+    }
     let (began, mut bytes) = (Instant::now(), 0);
     let mut piece = Reading { pages: VecDeque::new(), rest: Some(keys), error: None, took: Duration::ZERO };
     while let Some(keys) = piece.rest.as_ref().filter(|_| bytes < MAX_HELD_BYTES && piece.error.is_none()) {
@@ -90,6 +96,23 @@ async fn read_piece(Piece { client, keys, seen, has_stray_text }: Piece) -> Read
         }
     }
     Reading { took: began.elapsed(), ..piece }
+}
+
+/// Makes one page of those that were read ahead, since each may have only a few rows.
+fn join(pages: Vec<Outcome>, keys: Fences) -> Reading {
+    let (mut rows, took) = (RowsBuilder::default(), Duration::ZERO);
+    for page in pages {
+        let Outcome::Page(page) = page else {
+            return Reading { pages: VecDeque::new(), rest: Some(keys), error: Some(mismatch(false)), took };
+        };
+        page.rows.iter().for_each(|(key, value)| rows.push(key, value));
+    }
+    Reading {
+        pages: Some(rows.finish()).filter(|rows| !rows.is_empty()).into_iter().collect(),
+        rest: None,
+        error: None,
+        took,
+    }
 }
 
 fn scans_among(rows: &Rows) -> Rows {

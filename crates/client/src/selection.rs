@@ -3,17 +3,20 @@
 use std::collections::VecDeque;
 
 use rightlink_core::Depots;
-use rightlink_tree::{Fences, Key};
+use rightlink_core::client::read_ahead::Crossings;
+use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::{
     Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_bound, depot_from, start_of_text,
 };
 use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
+use crate::read_ahead::Ahead;
 use crate::{Client, Error, ScanError, ScanKey, ScanRange};
 
 /// In a longer run of depots, those that have records are looked for. In a shorter one, each is simply read.
 const MOST_DEPOTS_UNSOUGHT: u32 = 1024;
+const AHEAD_BYTES: usize = 16 << 20;
 
 /// The records that meet all of these conditions. The default is every record.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,6 +78,8 @@ pub(crate) struct Piece {
     pub seen: Seen,
     /// Text may lie among the scans here, and is not selected.
     pub has_stray_text: bool,
+    /// If there are any, these pages have been read ahead, and cover the keys.
+    pub pages: Vec<Outcome>,
 }
 
 /// Reads the pieces of a selection in tasks of their own, and gives their results in key order.
@@ -83,25 +88,40 @@ pub(crate) struct SideBySide<T> {
     selection: Selection,
     pub seen: Seen,
     piece_bytes: u32,
+    /// Returns the first request of a piece.
+    read: Box<dyn Fn(&Fences) -> Op + Send + Sync>,
+    pub ahead_bytes: usize,
+    /// Those of the keys that have been cut, since the last gap in the selection.
+    crossings: Crossings,
+    ahead: Option<Ahead>,
     /// What has not been looked at yet.
     ranges: VecDeque<Fences>,
     /// The selected keys that come before those, and that are yet to be cut.
     uncut: Option<Fences>,
     /// The pieces that come before those, and whose tasks are yet to be started.
-    pieces: VecDeque<Fences>,
+    pieces: VecDeque<(Fences, Vec<Outcome>)>,
     tasks: VecDeque<(Fences, JoinHandle<T>)>,
     /// Why no further piece could be found. It is told after the results of the tasks.
     failure: Option<Error>,
 }
 
 impl<T: Send + 'static> SideBySide<T> {
-    pub fn new(client: &Client, selection: Selection, piece_bytes: u32) -> SideBySide<T> {
+    pub fn new(
+        client: &Client,
+        selection: Selection,
+        piece_bytes: u32,
+        read: impl Fn(&Fences) -> Op + Send + Sync + 'static,
+    ) -> SideBySide<T> {
         let (ranges, (seen, uncut, pieces, tasks, failure)) = (selection.ranges().into(), Default::default());
         SideBySide {
             client: client.clone(),
             selection,
             seen,
             piece_bytes,
+            read: Box::new(read),
+            ahead_bytes: AHEAD_BYTES,
+            crossings: Crossings::default(),
+            ahead: None,
             ranges,
             uncut,
             pieces,
@@ -117,8 +137,8 @@ impl<T: Send + 'static> SideBySide<T> {
         read: impl Fn(Piece) -> F,
     ) -> Result<Option<(Fences, T)>, ScanError> {
         while self.tasks.len() < width && self.failure.is_none() {
-            if let Some(piece) = self.pieces.pop_front() {
-                let task = tokio::spawn(read(self.piece(&piece)));
+            if let Some((piece, pages)) = self.pieces.pop_front() {
+                let task = tokio::spawn(read(Piece { pages, ..self.piece(&piece) }));
                 self.tasks.push_back((piece, task));
             } else if self.uncut.is_some() || !self.ranges.is_empty() {
                 self.failure = self.find_pieces().await.err();
@@ -146,7 +166,8 @@ impl<T: Send + 'static> SideBySide<T> {
 
     fn piece(&self, keys: &Fences) -> Piece {
         let has_stray_text = self.start_of_stray_text(keys).is_some_and(|start| start[..] <= keys.low[..]);
-        Piece { client: self.client.clone(), keys: keys.clone(), seen: self.seen.clone(), has_stray_text }
+        let (client, seen) = (self.client.clone(), self.seen.clone());
+        Piece { client, keys: keys.clone(), seen, has_stray_text, pages: Vec::new() }
     }
 
     /// Returns the bound from which a selection by time may meet text in the depot of these keys. No piece crosses it.
@@ -158,7 +179,7 @@ impl<T: Send + 'static> SideBySide<T> {
     pub fn fail_at(&mut self, key: &Key, error: Error) -> ScanError {
         let error = self.stopped_at(key, error);
         self.tasks.drain(..).for_each(|(_, task)| task.abort());
-        self.selection.keys.low = key.clone();
+        (self.selection.keys.low, self.ahead) = (key.clone(), None);
         (self.ranges, self.uncut, self.pieces, self.failure) =
             (self.selection.ranges().into(), None, [].into(), None);
         error
@@ -172,22 +193,41 @@ impl<T: Send + 'static> SideBySide<T> {
         }
     }
 
-    /// Takes one step, with one request at most.
+    /// Takes one step.
     async fn find_pieces(&mut self) -> Result<(), Error> {
         let Some(uncut) = self.uncut.clone() else { return self.enter_next_depot().await };
         let before_text = self.start_of_stray_text(&uncut).map(|start| Fences::new(&[], Some(&start)));
         let keys = before_text.and_then(|before| uncut.intersect(&before)).unwrap_or_else(|| uncut.clone());
+        if let Some(piece) = self.take_read_ahead(&keys).await? {
+            self.uncut = piece.0.high.key().and_then(|end| uncut.intersect(&Fences::new(end, None)));
+            self.pieces.push_back(piece);
+            return Ok(());
+        }
         let wanted = Wanted::Cuts { piece_bytes: self.piece_bytes };
-        let page = self.client.summarise(&keys, wanted, &self.seen).await?;
+        let (page, group) = self.client.summarise(&keys, wanted, &self.seen).await?;
+        self.crossings.note(group);
         let end = page.end.as_deref().or(keys.high.key().map(|high| &high[..]));
         self.uncut = end.and_then(|end| uncut.intersect(&Fences::new(end, None)));
         let lows = [&keys.low[..]].into_iter().chain(page.cuts.iter().map(|cut| &cut[..]));
         let highs = page.cuts.iter().map(|cut| Some(&cut[..])).chain([page.end.as_deref()]);
-        self.pieces.extend(lows.zip(highs).filter_map(|(low, high)| keys.intersect(&Fences::new(low, high))));
+        let pieces = lows.zip(highs).filter_map(|(low, high)| keys.intersect(&Fences::new(low, high)));
+        self.pieces.extend(pieces.map(|piece| (piece, Vec::new())));
         Ok(())
     }
 
+    /// Returns the first of these keys with their pages, if they lie in so many extents that those have been read ahead.
+    async fn take_read_ahead(&mut self, keys: &Fences) -> Result<Option<(Fences, Vec<Outcome>)>, Error> {
+        if self.crossings.count() < Crossings::MANY || self.piece(keys).has_stray_text {
+            return Ok(None);
+        }
+        let begin = || Ahead::new(&self.client, (self.read)(keys), &self.seen, self.ahead_bytes);
+        let (pages, end) = self.ahead.get_or_insert_with(begin).take(&keys.low).await?;
+        Ok((!pages.is_empty())
+            .then(|| (Fences { low: keys.low.clone(), high: end.min(keys.high.clone()) }, pages)))
+    }
+
     async fn enter_next_depot(&mut self) -> Result<(), Error> {
+        (self.crossings, self.ahead) = Default::default();
         let range = self.ranges[0].clone();
         if !self.selection.is_timed() {
             self.uncut = self.ranges.pop_front();
@@ -224,18 +264,17 @@ impl<T> Drop for SideBySide<T> {
 }
 
 impl Client {
+    /// Returns the first page of a summary, and the group that gave it.
     pub(crate) async fn summarise(
         &self,
         keys: &Fences,
         wanted: Wanted,
         seen: &Seen,
-    ) -> Result<SummaryPage, Error> {
-        match self
-            .call_presenting(Op::Summary(Box::new(Summary::of(keys, wanted))), seen.clone())
-            .await?
-            .outcome
-        {
-            Outcome::Summary(page) => Ok(*page),
+    ) -> Result<(SummaryPage, Option<GroupId>), Error> {
+        let answer =
+            self.call_presenting(Op::Summary(Box::new(Summary::of(keys, wanted))), seen.clone()).await?;
+        match answer.outcome {
+            Outcome::Summary(page) => Ok((*page, answer.receipt.map(|receipt| receipt.group))),
             _ => Err(mismatch(false)),
         }
     }

@@ -29,6 +29,13 @@ pub(crate) struct ReadsAt {
 impl ReadsAt {
     /// Returns the operation as it is made at the snapshot. One that would see or change the present records is refused.
     pub fn wrap(&self, op: Op) -> Result<Op, Error> {
+        if let Op::Sweep(mut sweep) = op {
+            // Keys that have not changed up to now have not changed up to the snapshot either.
+            if sweep.watch.is_none() {
+                sweep.read = self.wrap(sweep.read)?;
+            }
+            return Ok(Op::Sweep(sweep));
+        }
         let declaration = op.declaration();
         if AtSnapshot::takes(&op) {
             let (snapshot, wants_differences) = (self.id, self.wants_differences);

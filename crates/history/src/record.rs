@@ -174,7 +174,10 @@ impl History {
                 Err(problem) => Action::misanswered(&(problem, op), outcome),
             },
             (Op::Snapshots(_) | Op::AtSnapshot(_), None) => return,
-            (Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Admin(_) | Op::Ping, _)
+            (
+                Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Sweep(_) | Op::Admin(_) | Op::Ping,
+                _,
+            )
             | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Where(_), None) => return,
             (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,
             (Op::Lookup { key }, Some(Outcome::Found { value, .. })) => {

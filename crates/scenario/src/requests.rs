@@ -144,13 +144,21 @@ impl Stage {
         const MAX_HELD_BACK: usize = 8;
         const ROLLED_BACK: &str = "refused, rolled back";
         let is_one_page = line.option_or("one-page", false)?;
+        let follow_ms: u64 = line.option_or("follow-ms", 0)?;
+        let most_pieces = line.option_or("most-pieces", usize::MAX)?;
         let expected = line.expectation().ok_or_else(|| malformed("`changes` needs an expectation"))?;
         let tally = match expected.ends_with(HELD_BACK) || expected == ROLLED_BACK {
             _ if is_one_page => self.mirror.read_one_page(&mut self.world)?,
+            _ if follow_ms > 0 => {
+                self.mirror.follow(std::time::Duration::from_millis(follow_ms), &mut self.world)?
+            }
             true => self.mirror.catch_up(&mut self.world)?,
             false => self.mirror.judge(&mut self.world)?,
         };
-        let count = if expected == "some sent" && tally.records > 0 {
+        if self.mirror.cursor().pieces() > most_pieces {
+            return Err(Flop::Unmet(format!("the cursor has {} pieces", self.mirror.cursor().pieces())));
+        }
+        let count = if expected.starts_with("some sent") && tally.records > 0 {
             "some".into()
         } else {
             tally.records.to_string()

@@ -130,6 +130,7 @@ impl Stage {
             "finish" => seen = Some(self.finish(&mut line)?),
             verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
             "changes" => seen = Some(self.changes(&mut line)?),
+            "sweep-changes" => self.mirror = Mirror::new(true),
             "place-hold" => self.place_hold()?,
             "table" => self.change_table(&mut line)?,
             "scan-table" => seen = Some(self.scan_table(&mut line)?),

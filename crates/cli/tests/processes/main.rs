@@ -30,6 +30,7 @@ mod demo;
 mod drain;
 mod early_commands;
 mod expiry;
+mod extents;
 mod failed_disk;
 mod failures;
 mod flipped_bits;

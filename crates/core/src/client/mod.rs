@@ -32,6 +32,7 @@ mod flow;
 mod numbered;
 mod operation;
 mod probing;
+pub mod read_ahead;
 mod receipts;
 mod retry_queue;
 mod router;

@@ -12,7 +12,9 @@ use crate::base::overload::value_budget::Claim;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
+use crate::ops::records::sweep;
 use crate::ops::tables::scope::confine;
+use crate::roster::is_roster_group;
 use crate::routing::{Finished, Owner};
 use crate::{ClientId, Format, MachineId, Time};
 
@@ -83,16 +85,21 @@ impl Machine {
             return self.snapshot_rounds.begin((client, id), request, &mut self.env);
         }
 
+        if let Op::Sweep(request) = &op
+            && request.group.is_none_or(is_roster_group)
+        {
+            return self.env.reply(client, id, sweep::groups(request, &self.env.roster));
+        }
+
         // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
         if let Op::Write { id: Some(id), .. } = &mut op {
             id.session = id.session.of_caller();
         }
 
         // Its reader will find the cursor stale. Until then, another cluster's receipts must raise no alarm here.
-        if op
-            .changes()
-            .is_some_and(|(asked, _)| asked.cluster.is_some_and(|id| id != self.env.roster.cluster.0))
-        {
+        let read = if let Op::Sweep(sweep) = &op { &sweep.read } else { &op };
+        let cluster = read.changes().and_then(|(asked, _)| asked.cluster);
+        if cluster.is_some_and(|id| id != self.env.roster.cluster.0) {
             seen = Seen::default();
         }
 
@@ -111,7 +118,7 @@ impl Machine {
             Server::Replica => (any_replica, false),
             // It is a search that gives a write its id.
             Server::Leader => (false, matches!(op, Op::Write { id: None, .. })),
-            Server::Search => (false, true),
+            Server::Search | Server::Group => (false, true),
             Server::Machine => unreachable!("{} has been served above", op.declaration().name),
         };
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {

@@ -336,6 +336,7 @@ impl Ask {
             Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) => *group,
             Ask::CheckReceipt(receipt) => receipt.group,
             Ask::Pin(ask) => ask.group,
+            Ask::Op(Op::Sweep(sweep)) => sweep.group.unwrap_or(roster.home()),
             Ask::Index(ask) => {
                 if let IndexAsk::Backlog(group, _) = **ask {
                     group

@@ -68,6 +68,7 @@ impl Command<'_> {
             | Command::Probe
             | Command::RaiseDate(..)
             | Command::NoteMembers(_)
+            | Command::CatchUp(..)
             | Command::Activate(_)
             | Command::Revoked(_)
             | Command::AdvanceRevisions(_) => Growth::Slight,

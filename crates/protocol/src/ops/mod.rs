@@ -126,6 +126,8 @@ pub enum Command<'a> {
     Pin(records::pins::PinCommand),
     /// Empties keys of tables that have been dropped. Needs format 10.
     Purge(Fences),
+    /// Takes the group's counter and its lineage up to those of another group. It needs format 10.
+    CatchUp(Revision, rightlink_wire::Lineage),
 }
 
 #[cfg(test)]
@@ -220,6 +222,11 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Mend(mending) => mend::apply(&mending, at, state),
         Command::NoteMembers(members) => {
             state.ledger.ext.descent.apply(*members);
+            Applied::Nothing
+        }
+        Command::CatchUp(revision, lineage) => {
+            state.ledger.ext.advance_revisions(revision);
+            state.ledger.ext.descent.take_over(lineage);
             Applied::Nothing
         }
         Command::Resume(recovery) => recover::resume(recovery, state),

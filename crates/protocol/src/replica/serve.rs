@@ -1,9 +1,10 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
 use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit, prefetch_bytes};
-use rightlink_wire::{AtSnapshot, Changes, Keys, Op, Outcome, Receipt};
+use rightlink_wire::{AtSnapshot, Changes, Keys, Op, Outcome, Receipt, Sweep};
 
 use super::Core;
+use crate::Index;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
@@ -13,7 +14,7 @@ use crate::ops::records::at_snapshot::View;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{at_snapshot, changes, summary};
+use crate::ops::records::{at_snapshot, changes, summary, sweep};
 use crate::state::GroupState;
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
@@ -48,6 +49,11 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
         return recover::list(listing, false, state, env).map_err(Miss::Unread);
     }
     let Ask::Op(op) = &query.ask else { return Err(Miss::Elsewhere) };
+    read_for_client(op, patient, state, env)
+}
+
+#[inline]
+fn read_for_client(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
     let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(read), &read.op) } else { (None, op) };
     let read_op = |op: &Op, patient, state: &mut GroupState, env: &mut Env| match snapshot {
         None => read_op(op, patient, state, env),
@@ -84,6 +90,7 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
         | Op::Ping
         | Op::Where(_)
         | Op::Snapshots(_)
+        | Op::Sweep(_)
         | Op::AtSnapshot(_) => Err(Miss::Elsewhere),
     }
 }
@@ -137,6 +144,24 @@ pub fn changes(
         removals::explain(page, request, up_to, is_from_tail, &state.ledger);
     }
     Ok(outcome)
+}
+
+/// Serves a confirmed sweep, which only a leader does. The group has applied its log up to `applied`.
+pub fn sweep(
+    request: &Sweep,
+    applied: Index,
+    patient: bool,
+    tail: &mut Tail,
+    state: &mut GroupState,
+    env: &mut Env,
+) -> Result<Outcome, Miss> {
+    if let Some((watch, (asked, _))) = request.watch.zip(request.read.changes()) {
+        return Ok(sweep::activity(asked, watch, applied, state, env));
+    }
+    sweep::pages(request, state, |read, state| match read.changes() {
+        Some((asked, snapshot)) => changes(asked, snapshot, patient, tail, state, env),
+        None => read_for_client(read, patient, state, env),
+    })
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.

@@ -243,6 +243,15 @@ impl RemovalNotes {
         self.by_cause.get(&cause).into_iter().flat_map(move |notes| notes.since(keys, least))
     }
 
+    /// Does the same for every cause, in no order.
+    pub fn all_since<'a>(
+        &'a self,
+        keys: &'a Fences,
+        least: Revision,
+    ) -> impl Iterator<Item = (Fences, Revision)> {
+        self.by_cause.values().flat_map(move |notes| notes.since(keys, least))
+    }
+
     pub fn memory(&self) -> usize {
         self.by_cause.values().map(|notes| MEMORY_FACTOR * (notes.kept_bytes + notes.added_bytes)).sum()
     }

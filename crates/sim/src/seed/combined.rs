@@ -27,15 +27,15 @@ const ROUNDS: u8 = 3;
 const RESERVED_KEY: Bytes = Bytes::from_static(&[0xff; 9]);
 
 pub fn run_combined(seed: u64, detail: Detail) -> Run {
-    run(seed, detail, false)
+    run(seed, detail, false, false)
 }
 
 /// Adds [tables](Tenants), and the upgrade that they need. The mirror then reads all tables, as a backup does.
 pub fn run_tabled(seed: u64, detail: Detail) -> Run {
-    run(seed, detail, true)
+    run(seed, detail, true, false)
 }
 
-fn run(seed: u64, detail: Detail, has_tables: bool) -> Run {
+pub(super) fn run(seed: u64, detail: Detail, has_tables: bool, is_sweeping: bool) -> Run {
     let mut rng = Rng::with_seed(seed);
     let (settings, format) = (
         Settings { leaf_records: 4, ..Settings::default() },
@@ -45,7 +45,7 @@ fn run(seed: u64, detail: Detail, has_tables: bool) -> Run {
     let verdict = catch_panic(|| {
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
-        let (mirror, written) = (Mirror::default(), BTreeSet::from([RESERVED_KEY]));
+        let (mirror, written) = (Mirror::new(is_sweeping), BTreeSet::from([RESERVED_KEY]));
         let (tenants, finalizer) = (has_tables.then(|| Tenants::new(client)), Finalizer::default());
         Story {
             world: &mut world,

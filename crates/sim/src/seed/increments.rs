@@ -69,7 +69,7 @@ impl Increments {
                 return Ok(());
             }
         }
-        while let Some(Poll { span, mut request, seen }) = self.poller.poll(now) {
+        while let Some(Poll { span, mut request, seen, .. }) = self.poller.poll(now) {
             request.scan.max_rows = PAGE_ROWS[self.requests % PAGE_ROWS.len()];
             self.requests += 1;
             let op = at(snapshot.id, Op::Changes(Box::new(request)), false);

@@ -7,12 +7,17 @@ use std::time::Duration;
 use rightlink_history::{FeedCopy, Timing};
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::client::feed::{Cursor, Poll, Poller, Span, Until, WrongEpoch};
+use rightlink_protocol::client::feed::{
+    Cursor, News, Poll, Poller, Span, SweepPoll, SweepTicket, Sweeping, Until, WrongEpoch,
+};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_tree::{Fences, Key};
-use rightlink_wire::{ChangePage, FailureKind, Grouping, Op, Outcome, Scan, Summary, Wanted};
+use rightlink_wire::{
+    ChangePage, Failure, FailureKind, Grouping, Op, Outcome, Receipt, Scan, Summary, Wanted,
+};
 
 use super::keeper::Keeper;
+use super::read_ahead;
 use crate::world::{ClientKind, ClientNo, Ticket, World};
 use crate::{Broken, Violation};
 
@@ -22,11 +27,18 @@ const STEP: Duration = Duration::from_micros(500);
 const PAGE_ROWS: [u32; 3] = [3, 50, 0];
 /// The history is told of the copy after one page in so many. A change that was missed stays missed.
 const JUDGED_EVERY: usize = 7;
+/// It does with a few extents what a feed does with thousands.
+const EAGER: Sweeping = Sweeping { few_extents: 1, ahead_bytes: 64 << 10, many_pieces: 2 };
 
 pub struct Mirror {
     poller: Poller,
     client: Option<ClientNo>,
-    calls: Vec<(Ticket, Span, Time)>,
+    calls: Vec<(Ticket, Span)>,
+    is_sweeping: bool,
+    is_following: bool,
+    sweeps: Vec<(Ticket, SweepTicket)>,
+    /// The latest time up to which the history has been told that the copy is complete.
+    judged_to: Option<Time>,
     requests: usize,
     pages: usize,
     copy: FeedCopy,
@@ -47,62 +59,168 @@ pub struct Tally {
 
 impl Default for Mirror {
     fn default() -> Mirror {
-        let (client, calls, requests, pages, copy, tally) = Default::default();
-        let poller = Poller::new(Cursor::new(b"", None), Until::Dropped);
-        Mirror { poller, client, calls, requests, pages, copy, keeper: Keeper::default(), tally }
+        Mirror::new(false)
     }
 }
 
 impl Mirror {
+    /// One that `is_sweeping` reads ahead and watches its range, however few extents that has.
+    pub fn new(is_sweeping: bool) -> Mirror {
+        let (client, calls, sweeps, judged_to, requests, pages, copy, keeper, tally) = Default::default();
+        let (poller, is_following) = (poller(Cursor::new(b"", None), Until::Dropped, is_sweeping), true);
+        Mirror {
+            poller,
+            client,
+            calls,
+            is_sweeping,
+            is_following,
+            sweeps,
+            judged_to,
+            requests,
+            pages,
+            copy,
+            keeper,
+            tally,
+        }
+    }
+
     /// Applies the pages that have come, and sends the requests that are due.
     pub fn step(&mut self, world: &mut World, until: Until) -> Result<(), Violation> {
-        let now = world.now();
-        for (ticket, span, sent_at) in std::mem::take(&mut self.calls) {
-            let Some(ended) = world.take_ended(ticket) else {
-                self.calls.push((ticket, span, sent_at));
-                continue;
-            };
-            let asked = span.keys().clone();
-            match ended.result {
-                Ok(Outcome::Changes(page)) => {
-                    match self.poller.handle_page(now, span, &page, ended.receipt) {
-                        Ok(()) => self.apply(&page, asked, sent_at, world)?,
-                        Err(WrongEpoch::GroupIsBehind) => self.tally.held_back += 1,
-                        Err(_) => {
-                            *self = Mirror {
-                                poller: Poller::new(Cursor::new(b"", None), until),
-                                ..Mirror::default()
-                            };
-                            self.tally.began_again = true;
-                            break;
-                        }
-                    }
-                }
-                Ok(other) => return Err(Broken::History.by(format!("a feed was given {other:?}"))),
-                Err(error) => {
-                    let failure =
-                        if let Error::Refused(Cause::Failed(failure)) = error { Some(failure) } else { None };
-                    self.tally.is_rolled_back |=
-                        failure.as_ref().is_some_and(|it| it.kind == FailureKind::RolledBack);
-                    self.poller.handle_failure(now, span, failure.and_then(|failure| failure.range).as_ref());
-                    self.tally.held_back += 1;
-                }
-            }
+        if self.take_answers(world)?.is_err() {
+            let poller = poller(Cursor::new(b"", None), until, self.is_sweeping);
+            *self = Mirror { poller, is_following: until == Until::Dropped, ..Mirror::new(self.is_sweeping) };
+            self.tally.began_again = true;
         }
+        let now = world.now();
         let client =
             *self.client.get_or_insert_with(|| world.add_client(ClientKind::Smart(world.machines())));
-        while let Some(Poll { span, mut request, seen }) = self.poller.poll(now) {
-            request.scan.max_rows = PAGE_ROWS[self.requests % PAGE_ROWS.len()];
-            self.requests += 1;
-            let ticket = world.submit_presenting(client, Op::Changes(Box::new(request)), seen, TIMEOUT);
-            self.calls.push((ticket, span, now));
+        while !self.poller.has_ended() {
+            if let Some(SweepPoll { ticket, mut request, seen }) = self.poller.poll_sweep(now) {
+                if let Op::Changes(changes) = &mut request.read {
+                    changes.scan.max_rows = self.next_page_rows();
+                }
+                self.sweeps.push((
+                    world.submit_presenting(client, Op::Sweep(Box::new(request)), seen, TIMEOUT),
+                    ticket,
+                ));
+            } else if let Some(news) = self.poller.take_news() {
+                self.tally.held_back += usize::from(news == News::HeldBack);
+            } else if let Some(Poll { span, mut request, seen, answer }) = self.poller.poll(now) {
+                if let Some((page, receipt)) = answer {
+                    // A stale cursor shows again with the next page.
+                    _ = self.take_page(span, &page, receipt, world)?;
+                    continue;
+                }
+                request.scan.max_rows = self.next_page_rows();
+                self.calls.push((
+                    world.submit_presenting(client, Op::Changes(Box::new(request)), seen, TIMEOUT),
+                    span,
+                ));
+            } else {
+                break;
+            }
+        }
+        // To be complete up to a time is to be what a scan could have found that began then.
+        let is_due =
+            |time: &Time| self.judged_to.is_none_or(|judged| *time >= judged + Duration::from_millis(500));
+        if let Some(time) = self.is_sweeping.then(|| self.poller.complete_to().filter(is_due)).flatten() {
+            self.judged_to = Some(time);
+            self.judge_since(time, &Fences::all(), world);
         }
         Ok(())
     }
 
+    fn next_page_rows(&mut self) -> u32 {
+        self.requests += 1;
+        PAGE_ROWS[(self.requests - 1) % PAGE_ROWS.len()]
+    }
+
+    /// The inner error says that the cursor is stale.
+    fn take_answers(&mut self, world: &mut World) -> Result<Result<(), WrongEpoch>, Violation> {
+        let now = world.now();
+        for (ticket, span) in std::mem::take(&mut self.calls) {
+            let Some(ended) = world.take_ended(ticket) else {
+                self.calls.push((ticket, span));
+                continue;
+            };
+            match ended.result {
+                Ok(Outcome::Changes(page)) => {
+                    if let Err(stale) = self.take_page(span, &page, ended.receipt, world)? {
+                        return Ok(Err(stale));
+                    }
+                }
+                Ok(other) => return Err(Broken::History.by(format!("a feed was given {other:?}"))),
+                Err(error) => {
+                    let refused = self.note_error(error).and_then(|failure| failure.range);
+                    self.poller.handle_failure(now, span, refused.as_ref());
+                    self.tally.held_back += 1;
+                }
+            }
+        }
+        for (ticket, sweep) in std::mem::take(&mut self.sweeps) {
+            let Some(ended) = world.take_ended(ticket) else {
+                self.sweeps.push((ticket, sweep));
+                continue;
+            };
+            match ended.result {
+                Ok(Outcome::Swept(swept)) => {
+                    match self.poller.handle_swept(now, sweep, *swept, ended.receipt) {
+                        Ok(()) | Err(WrongEpoch::GroupIsBehind) => {}
+                        Err(stale) => return Ok(Err(stale)),
+                    }
+                }
+                Ok(other) => return Err(Broken::History.by(format!("a sweep was given {other:?}"))),
+                Err(error) => {
+                    self.poller.handle_sweep_failure(now, sweep, matches!(error, Error::Invalid(_)));
+                    self.note_error(error);
+                }
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn note_error(&mut self, error: Error) -> Option<Failure> {
+        let Error::Refused(Cause::Failed(failure)) = error else { return None };
+        self.tally.is_rolled_back |= failure.kind == FailureKind::RolledBack;
+        Some(*failure)
+    }
+
+    fn take_page(
+        &mut self,
+        span: Span,
+        page: &ChangePage,
+        receipt: Option<Receipt>,
+        world: &mut World,
+    ) -> Result<Result<(), WrongEpoch>, Violation> {
+        let (asked, asked_at) = (span.keys().clone(), span.asked_at());
+        match self.poller.handle_page(world.now(), span, page, receipt) {
+            Ok(()) => self.apply(page, asked, asked_at, world)?,
+            Err(WrongEpoch::GroupIsBehind) => self.tally.held_back += 1,
+            Err(stale) => return Ok(Err(stale)),
+        }
+        Ok(Ok(()))
+    }
+
+    /// Follows the changes for so long, as the same process if it has been doing that.
+    pub fn follow(&mut self, span: Duration, world: &mut World) -> Result<Tally, Violation> {
+        if !self.is_following {
+            self.restart(Until::Dropped);
+        }
+        let end = world.now() + span;
+        while world.now() < end {
+            self.step(world, Until::Dropped)?;
+            world.run_for(STEP)?;
+        }
+        Ok(std::mem::take(&mut self.tally))
+    }
+
+    pub fn cursor(&self) -> &Cursor {
+        self.poller.cursor()
+    }
+
     /// Asks about every key once, as a new process would that has only the copy and the stored cursor.
     pub fn catch_up(&mut self, world: &mut World) -> Result<Tally, Violation> {
-        self.restart();
+        self.restart(Until::CaughtUp);
         while !self.poller.has_ended() {
             self.step(world, Until::CaughtUp)?;
             world.run_for(STEP)?;
@@ -112,7 +230,7 @@ impl Mirror {
 
     /// Reads one small page, as a process would that is then killed.
     pub fn read_one_page(&mut self, world: &mut World) -> Result<Tally, Violation> {
-        self.restart();
+        self.restart(Until::CaughtUp);
         self.requests = 0;
         let before = self.pages;
         while self.pages == before && !self.poller.has_ended() {
@@ -131,21 +249,27 @@ impl Mirror {
         AdminRequest::PlaceHold { name: name.into(), place: Some(self.poller.cursor().place()) }
     }
 
-    fn restart(&mut self) {
+    fn restart(&mut self, until: Until) {
         let cursor = Cursor::decode(&self.poller.cursor().encode()).expect("a cursor can be read back");
-        self.poller = Poller::new(cursor, Until::CaughtUp);
-        (self.client, self.calls, self.tally) = Default::default();
+        (self.poller, self.is_following) = (poller(cursor, until, self.is_sweeping), until == Until::Dropped);
+        (self.client, self.calls, self.sweeps, self.tally) = Default::default();
     }
 
     /// Catches up with a healed cluster, and compares the copy and a count with a scan.
     pub fn judge(&mut self, world: &mut World) -> Result<Tally, Violation> {
         let before = scan_all(world)?;
         let count = count_all(world)?;
+        let swept = self.is_sweeping.then(|| read_ahead::scan_and_count(world)).transpose()?;
         let tally = self.catch_up(world)?;
         // A write that its client has given up may land at any time, so a key that changed meanwhile is not judged.
         let after = scan_all(world)?;
         if before == after && count != after.len() as u64 {
             return Err(Broken::History.by(format!("{} records were counted as {count}", after.len())));
+        }
+        if swept.is_some_and(|swept| before == after && swept != (before.clone(), count)) {
+            return Err(
+                Broken::History.by("a scan or a count that reads ahead differs from one that does not")
+            );
         }
         if tally.held_back > 0 {
             return Err(Broken::Progress.by("a feed is held back in a healed cluster"));
@@ -174,12 +298,23 @@ impl Mirror {
         self.tally.records += page.records.len();
         // Beyond the default table there is one empty page, which no group is asked for.
         self.pages += usize::from(!rightlink_wire::is_reserved(&asked.low));
-        if let Some(ClientNo(client)) = self.client.filter(|_| self.pages.is_multiple_of(JUDGED_EVERY)) {
-            let timing = Timing { client, invoked: sent_at.as_micros(), completed: world.now().as_micros() };
-            world.history().record_copy(timing, &self.copy, &page.covered(&asked));
+        if self.pages.is_multiple_of(JUDGED_EVERY) {
+            self.judge_since(sent_at, &page.covered(&asked), world);
         }
         Ok(())
     }
+
+    /// Has the history take the copy of these keys for a scan that began at that time.
+    fn judge_since(&self, began: Time, keys: &Fences, world: &mut World) {
+        if let Some(ClientNo(client)) = self.client {
+            let timing = Timing { client, invoked: began.as_micros(), completed: world.now().as_micros() };
+            world.history().record_copy(timing, &self.copy, keys);
+        }
+    }
+}
+
+fn poller(cursor: Cursor, until: Until, is_sweeping: bool) -> Poller {
+    Poller::sweeping(cursor, until, if is_sweeping { EAGER } else { Sweeping::NEVER })
 }
 
 fn scan_all(world: &mut World) -> Result<BTreeMap<Key, Vec<u8>>, Violation> {

@@ -21,6 +21,7 @@ mod plan;
 mod plot;
 mod probe;
 mod rarity;
+mod read_ahead;
 mod reboots;
 mod shards;
 mod sizes;
@@ -171,20 +172,28 @@ pub fn run_sharded(seed: u64, detail: Detail) -> Run {
 
 /// Runs one cluster with a reader of the change feed. Some of them also accept a loss, or are upgraded.
 pub fn run_mirrored(seed: u64, detail: Detail) -> Run {
-    run_with_readers(seed, false, detail)
+    run_with_readers(seed, false, false, detail)
 }
 
 /// Does the same with the parcel index, whose entries that reader must never see.
 pub fn run_indexed(seed: u64, detail: Detail) -> Run {
-    run_with_readers(seed, true, detail)
+    run_with_readers(seed, true, false, detail)
 }
 
-fn run_with_readers(seed: u64, has_tracker: bool, detail: Detail) -> Run {
+/// Runs one of those, or a [combined](run_combined) story, with a reader that asks whole groups.
+pub fn run_watched(seed: u64, detail: Detail) -> Run {
+    match seed % 4 {
+        3 => combined::run(seed, detail, seed % 8 == 7, true),
+        kind => run_with_readers(seed, kind == 2, true, detail),
+    }
+}
+
+fn run_with_readers(seed: u64, has_tracker: bool, is_sweeping: bool, detail: Detail) -> Run {
     let mut seeds = Rng::with_seed(!seed);
     let draw = [conditions::draw, conditions::draw, loss::draw, upgrade::draw][seeds.usize(..4)];
     let drawn = std::iter::repeat_with(|| seeds.u64(..)).find_map(draw);
     let (plan, mut rng) = drawn.expect("some seed has one");
-    run_cluster(Plan { has_mirror: true, has_tracker, ..plan }, detail, &mut rng)
+    run_cluster(Plan { has_mirror: true, has_tracker, is_sweeping, ..plan }, detail, &mut rng)
 }
 
 /// Runs one cluster with many range deletes, of which none adds a leaf. The leaves of other runs are never small enough.
@@ -218,7 +227,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut loader = (plan.theme == Theme::Flood).then(|| Loader::new(rng.fork()));
     let mut contests = plan.contests.then(|| Contests::new(rng.fork()));
     let mut upgrade = Upgrade::new(plan, world);
-    let mut mirror = plan.has_mirror.then(Mirror::default);
+    let mut mirror = plan.has_mirror.then(|| Mirror::new(plan.is_sweeping));
     let mut tracker = plan.has_tracker.then(|| tracker::Tracker::new(world, rng.fork()));
     let mut snapshots = plan.has_snapshots.then(|| SnapshotReader::new(plan, world, rng.fork()));
     let end = world.now() + plan.length;

@@ -56,6 +56,8 @@ pub struct Plan {
     pub contests: bool,
     /// A reader follows the change feed.
     pub has_mirror: bool,
+    /// Whether that reader asks whole groups, as it would in a store of many extents.
+    pub is_sweeping: bool,
     /// Whether a client looks parcels up.
     pub has_tracker: bool,
     /// Whether a client opens snapshots and reads at them.
@@ -127,6 +129,7 @@ impl Plan {
             upkeep,
             contests: false,
             has_mirror: false,
+            is_sweeping: false,
             has_tracker: false,
             has_snapshots: false,
             mix: Mix::draw(rng).with_sizes(sizes),

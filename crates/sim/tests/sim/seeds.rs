@@ -132,6 +132,12 @@ fn a_feed_gives_an_exact_copy_through_faults_moves_losses_and_the_upgrade() {
     assert_runs_pass("FEED_SEEDS", seed::run_mirrored);
 }
 
+/// The same with `WATCH_SEEDS`.
+#[test]
+fn a_feed_that_asks_whole_groups_is_exact_and_complete_up_to_when_it_says() {
+    assert_runs_pass("WATCH_SEEDS", seed::run_watched);
+}
+
 #[cfg(debug_assertions)]
 #[test]
 fn a_feed_with_a_planted_bug_is_caught_by_some_seed() {

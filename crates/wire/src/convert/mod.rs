@@ -10,3 +10,4 @@ mod response;
 mod shortcut;
 mod snapshot;
 mod summary;
+mod sweep;

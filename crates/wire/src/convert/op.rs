@@ -3,7 +3,7 @@
 use rightlink_tree::Rows;
 
 use super::response::{fact_from_proto, fact_to_proto, failure_from_proto, failure_to_proto};
-use super::{snapshot, summary};
+use super::{snapshot, summary, sweep};
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
@@ -44,6 +44,7 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
         })),
         Op::Snapshots(request) => ProtoOp::Snapshots(Box::new(snapshot::request_to_proto(*request))),
         Op::AtSnapshot(read) => ProtoOp::AtSnapshot(Box::new(snapshot::read_to_proto(*read))),
+        Op::Sweep(request) => ProtoOp::Sweep(Box::new(sweep::to_proto(*request))),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -90,6 +91,7 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         })),
         ProtoOp::Snapshots(request) => Op::Snapshots(Box::new(snapshot::request_from_proto(*request)?)),
         ProtoOp::AtSnapshot(read) => Op::AtSnapshot(Box::new(snapshot::read_from_proto(*read)?)),
+        ProtoOp::Sweep(request) => Op::Sweep(Box::new(sweep::from_proto(*request)?)),
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
@@ -118,6 +120,7 @@ pub(super) fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
         Outcome::Snapshots(all) => ProtoOutcome::Snapshots(proto::OpenSnapshots {
             snapshots: all.into_iter().map(Into::into).collect(),
         }),
+        Outcome::Swept(swept) => ProtoOutcome::Swept(Box::new((*swept).into())),
         Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
         Outcome::Failed(failure) => ProtoOutcome::Failure(failure_to_proto(failure)),
     }
@@ -147,6 +150,7 @@ pub(super) fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireE
         ProtoOutcome::Snapshots(all) => {
             Outcome::Snapshots(all.snapshots.into_iter().map(Into::into).collect())
         }
+        ProtoOutcome::Swept(swept) => Outcome::Swept(Box::new((*swept).try_into()?)),
         ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
         ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
         ProtoOutcome::Failure(failure) => Outcome::Failed(failure_from_proto(failure)),

@@ -89,6 +89,8 @@ pub enum Server {
     Leader,
     /// That leader, by way of a search, whose path is a part of the answer.
     Search,
+    /// The leader of the group that it names.
+    Group,
 }
 
 impl<'a> Keys<'a> {
@@ -154,7 +156,7 @@ impl Op {
         let writes = matches!(access, Access::Add | Access::Replace | Access::Erase);
         writes == matches!(self, Op::Write { .. })
             && (!writes || server == Server::Leader)
-            && keys.point().is_none() == (server == Server::Machine)
+            && keys.point().is_none() == matches!(server, Server::Machine | Server::Group)
             && FORMAT.reads.contains(format)
     }
 
@@ -169,7 +171,7 @@ impl Op {
         match self.declaration().keys {
             // They are stored only if they all lie in the leaf of the first.
             Keys::Rows(fill) => Keys::One(fill.first_key()).span(),
-            Keys::Within { .. } => None,
+            Keys::Within { .. } if !matches!(self, Op::Sweep(sweep) if sweep.watch.is_none()) => None,
             keys => keys.span(),
         }
     }

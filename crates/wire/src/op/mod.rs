@@ -20,6 +20,7 @@ mod reserve;
 mod scan;
 mod snapshot;
 mod summary;
+mod sweep;
 mod tables;
 
 use bytes::Bytes;
@@ -35,6 +36,7 @@ pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::snapshot::*;
 pub use self::summary::*;
+pub use self::sweep::*;
 pub use self::tables::*;
 use crate::{Explanation, Failure, FailureKind, WriteId};
 
@@ -69,6 +71,7 @@ pub enum Op {
     /// Any machine answers it.
     Snapshots(Box<Snapshots>),
     AtSnapshot(Box<AtSnapshot>),
+    Sweep(Box<Sweep>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +137,7 @@ pub enum Outcome {
     /// group has forgotten the step is answered with `Kept`.
     Unmet(u16),
     Snapshots(Vec<OpenSnapshot>),
+    Swept(Box<Swept>),
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -152,6 +156,7 @@ impl Op {
             Op::Where(request) => request.declaration(),
             Op::Snapshots(request) => request.declaration(),
             Op::AtSnapshot(read) => read.declaration(),
+            Op::Sweep(sweep) => sweep.declaration(),
         }
     }
 
@@ -172,6 +177,7 @@ impl Op {
             Op::Where(request) => request.validate(),
             Op::Snapshots(request) => keys.validate(None).and_then(|()| request.validate()),
             Op::AtSnapshot(read) => read.validate(),
+            Op::Sweep(sweep) => sweep.validate(),
         }
     }
 
@@ -183,6 +189,7 @@ impl Op {
             Op::Changes(changes) => Some(&mut changes.scan.max_bytes),
             Op::Where(request) => Some(&mut request.max_bytes),
             Op::AtSnapshot(read) => read.op.max_bytes_mut(),
+            Op::Sweep(sweep) => sweep.read.max_bytes_mut(),
             Op::Get { .. }
             | Op::Lookup { .. }
             | Op::Write { .. }
@@ -211,7 +218,8 @@ impl Op {
             | Op::Summary(_)
             | Op::Where(_)
             | Op::Snapshots(_)
-            | Op::AtSnapshot(_) => {
+            | Op::AtSnapshot(_)
+            | Op::Sweep(_) => {
                 Outcome::failed(FailureKind::Invalid, "the end of the range must be above its start")
             }
         })
@@ -316,6 +324,7 @@ impl Outcome {
             }
             Outcome::Page(page) => page.rows.most_bytes(),
             Outcome::Changes(page) => page.bytes(),
+            Outcome::Swept(swept) => swept.bytes(),
             Outcome::Whereabouts(page) => page.scans.packed_len() + size_of_val(&page.receipts[..]),
             Outcome::Snapshots(all) => all.iter().map(|open| size_of_val(&open.snapshot.gaps[..])).sum(),
             Outcome::Summary(page) => {
@@ -342,6 +351,7 @@ impl Outcome {
             | Outcome::Page(_)
             | Outcome::Changes(_)
             | Outcome::Summary(_)
+            | Outcome::Swept(_)
             | Outcome::Whereabouts(_) => true,
             Outcome::Written
             | Outcome::Cleared { .. }

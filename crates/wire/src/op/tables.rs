@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rightlink_tree::{Fences, High, Key, Record, Records, Rows, RowsBuilder};
 
-use super::{ChangePage, Fill, Keys, Op, OpenSnapshot, Outcome, Write};
+use super::{ChangePage, Fill, Keys, Op, OpenSnapshot, Outcome, Swept, Write};
 use crate::{TABLE_PREFIX_BYTES, TableId};
 
 /// The name of the table that has the keys before [`RESERVED_START`](crate::RESERVED_START).
@@ -65,6 +65,7 @@ impl Op {
             Op::Get { key } | Op::Lookup { key } | Op::Locate { key } => enter(key),
             Op::Scan(scan) => enter(&mut scan.from),
             Op::AtSnapshot(read) => return read.op.enter(table),
+            Op::Sweep(sweep) => return sweep.read.enter(table),
             Op::Snapshots(request) => enter(&mut request.from),
             Op::Summary(summary) => enter(&mut summary.from),
             Op::Changes(changes) => {
@@ -93,6 +94,9 @@ impl Op {
         if let Op::AtSnapshot(read) = self {
             return read.op.end_by(end);
         }
+        if let Op::Sweep(sweep) = self {
+            return sweep.read.end_by(end);
+        }
         if let Op::Changes(changes) = self {
             changes.steps.retain(|(low, _)| low[..] < *end);
         }
@@ -105,6 +109,7 @@ impl Op {
         match self {
             Op::Scan(scan) => Some(&mut scan.to),
             Op::AtSnapshot(read) => read.op.end_mut(),
+            Op::Sweep(sweep) => sweep.read.end_mut(),
             Op::Snapshots(request) => Some(&mut request.to),
             Op::Summary(summary) => Some(&mut summary.to),
             Op::Changes(changes) => Some(&mut changes.scan.to),
@@ -145,6 +150,23 @@ impl Outcome {
                 snapshot.gaps = snapshot.gaps.iter().filter_map(|gap| table.own_part(gap)).collect();
                 table.own_part(&snapshot.keys).map(|own| snapshot.keys = own).is_some()
             }),
+            Outcome::Swept(swept) => match &mut **swept {
+                Swept::Groups(all) => all.keys = table.own_part(&all.keys).unwrap_or_else(Fences::all),
+                Swept::Pages { pages, next } => {
+                    pages.retain_mut(|(low, page)| {
+                        page.leave(table);
+                        leave(low).map(|own| *low = own).is_some()
+                    });
+                    leave_cursor(next);
+                }
+                Swept::Activity(activity) => {
+                    activity
+                        .changed
+                        .retain_mut(|(keys, _)| table.own_part(keys).map(|own| *keys = own).is_some());
+                    leave_cursor(&mut activity.next);
+                }
+                Swept::Unchanged => {}
+            },
             Outcome::Located { path } => {
                 path.retain_mut(|fact| table.own_part(&fact.fences).map(|own| fact.fences = own).is_some())
             }

@@ -1,9 +1,10 @@
 //! Copying one range of keys from the cluster into the parts of a backup.
 
+use std::cell::RefCell;
 use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, Scan, Until, Update};
+use rightlink_client::{Client, Error, FailureKind, Feed, Scan, Until, Update};
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, Point, RangeSet, Revision, RowsBuilder};
 use rightlink_wire::ChangePage;
@@ -16,6 +17,9 @@ use crate::progress::Progress;
 
 /// A part of the full copy that is in the archive.
 pub type Copied = (Entry, Reading);
+
+/// The feed that gave a range's last page, and has the next. There is none after a failure.
+type Walk = RefCell<Option<Feed>>;
 
 /// What the workers of one backup share.
 pub struct Copier<'a> {
@@ -62,8 +66,9 @@ impl Copier<'_> {
     /// Writes as many parts as the range turns out to need. Keys that are left out are covered by no part.
     pub async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Copied>> {
         let (mut entries, mut rest) = (Vec::new(), range.clone());
+        let feed = RefCell::default();
         loop {
-            let (part, reading, next) = self.read_part(client, &rest).await?;
+            let (part, reading, next) = self.read_part(client, &rest, &feed).await?;
             if !part.fences.is_empty() {
                 entries.push((self.archive.write_copied_part(&part, &reading)?, reading));
             }
@@ -78,11 +83,11 @@ impl Copier<'_> {
 
     /// Reads a part from the low end of the range, and returns it with the key at which the next part begins.
     /// The part's high key is the scan's cursor, so a part never claims a key that was not read.
-    async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, Reading, High)> {
+    async fn read_part(&self, client: &Client, range: &Fences, feed: &Walk) -> Result<(Part, Reading, High)> {
         let (mut scan, mut pages, mut revisions, mut bytes) = (Scan::of(range), Vec::new(), Vec::new(), 0);
         let mut reading = Reading { is_reported: true, ..Reading::default() };
         let (high, next) = loop {
-            let Some(page) = self.read_page(client, &scan).await? else {
+            let Some(page) = self.read_page(client, &scan, feed).await? else {
                 break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
             };
             let last_delete = page.removals.as_ref().map(|it| it.last_delete.min(page.next_revision));
@@ -123,8 +128,8 @@ impl Copier<'_> {
     }
 
     /// Returns `None` if the cluster refuses the page and its keys may be left out.
-    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<ChangePage>> {
-        let request = async || read_from_feed(client, scan).await;
+    async fn read_page(&self, client: &Client, scan: &Scan, feed: &Walk) -> Result<Option<ChangePage>> {
+        let request = async || read_from_feed(client, scan, feed).await;
         let Some(served) = &self.served else { return self.crew.insist(request).await.map(Some) };
         // A group that served a moment ago is waited for. One that was down already is asked once.
         let answer = match served.covers(&scan.from) {
@@ -168,11 +173,19 @@ impl Copier<'_> {
 }
 
 /// Returns a page of this scan. Unlike a scan's own, it has the revisions of its records and of the last delete among its keys.
-async fn read_from_feed(client: &Client, scan: &Scan) -> std::result::Result<ChangePage, Error> {
-    let mut feed = client.changes(&scan.from, scan.to.as_deref(), None, Until::CaughtUp)?;
-    match feed.next_update().await?.expect("the range is not empty") {
-        Update::HeldBack { error, .. } => Err(error),
-        Update::Page(page) => Ok(*page),
+async fn read_from_feed(client: &Client, scan: &Scan, walk: &Walk) -> std::result::Result<ChangePage, Error> {
+    let mut feed =
+        walk.take().unwrap_or_else(|| client.changes_in_order(&Fences::new(&scan.from, scan.to.as_deref())));
+    match feed.next_update().await {
+        Ok(Some(Update::Page(page))) => {
+            walk.replace(Some(feed));
+            Ok(*page)
+        }
+        Ok(Some(Update::HeldBack { error, .. })) => Err(error),
+        Ok(None) => unreachable!("the range is not empty"),
+        // A recovery has come since the last page, which a new feed knows nothing of.
+        Err(error) if error.is_stale_cursor() => Box::pin(read_from_feed(client, scan, walk)).await,
+        Err(error) => Err(error),
     }
 }
 

@@ -13,7 +13,9 @@ pub struct Headway {
 
 impl Headway {
     pub fn note_read(&mut self, keys: &Fences) {
-        self.read.insert(keys);
+        if !keys.is_empty() {
+            self.read.insert(keys);
+        }
     }
 
     /// Notes the ranges that a pass found held back, and says whether readable keys may follow one that no pass had got to.

@@ -77,7 +77,7 @@ pub async fn run(
     })?;
     // A cursor that cannot be saved should be found out before anything is printed.
     save(&feed.cursor(), &path).map_err(|error| file_error(Exit::BadInput, error))?;
-    let (mut saver, mut is_complete) = (Saver::new(&path), true);
+    let (mut saver, mut is_complete) = (Saver::new(&path, &feed), true);
     while let Some(update) = feed.next_update().await? {
         match update {
             Update::Page(page) if page.is_empty() => {}

@@ -28,16 +28,19 @@ pub struct Saver {
     began_at: Instant,
     /// What had been printed by then. An idle follower writes nothing.
     covered_bytes: u64,
+    /// Those of that cursor. One that has shrunk since is saved although nothing has been printed.
+    pieces: usize,
     thread: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Saver {
-    pub fn new(path: &Path) -> Saver {
+    pub fn new(path: &Path, feed: &Feed) -> Saver {
         Saver {
             path: path.into(),
             printed_bytes: Arc::default(),
             began_at: Instant::now(),
             covered_bytes: 0,
+            pieces: feed.pieces(),
             thread: None,
         }
     }
@@ -62,7 +65,9 @@ impl Saver {
             return Ok(());
         }
         self.wait()?;
-        if self.printed_bytes.load(SeqCst) > self.covered_bytes && self.began_at.elapsed() >= SAVE_EVERY {
+        let has_news =
+            self.printed_bytes.load(SeqCst) > self.covered_bytes || feed.pieces() < self.pieces / 2;
+        if has_news && self.began_at.elapsed() >= SAVE_EVERY {
             self.begin(feed)?;
         }
         Ok(())
@@ -80,7 +85,7 @@ impl Saver {
         let covered = printed.load(SeqCst);
         let work = move || if await_delivery(covered, &printed)? { save(&cursor, &path) } else { Ok(()) };
         self.thread = Some(thread::Builder::new().spawn(work)?);
-        (self.began_at, self.covered_bytes) = (Instant::now(), covered);
+        (self.began_at, self.covered_bytes, self.pieces) = (Instant::now(), covered, feed.pieces());
         Ok(())
     }
 

@@ -4,16 +4,22 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use rightlink_tree::{Fences, High, Key, Revision};
-use rightlink_wire::{ChangePage, Changes, Epoch, Lineage, Receipt, Scan, Seen, TableId};
+use rightlink_tree::{Fences, GroupId, High, Key, RangeSet, Revision};
+use rightlink_wire::{
+    ChangePage, Changes, Epoch, Forgotten, Lineage, Receipt, Removals, Scan, Seen, TABLE_PREFIX_BYTES,
+    TableId,
+};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::base::planted::planted;
 use crate::roster::Place;
 
 /// Users store cursors, so a later format is added beside this one.
 const MAGIC: &[u8] = b"rlcursor1";
-const NEVER: Revision = Revision(u64::MAX);
+/// No table's prefix begins with it.
+const RECEIPTS_FOLLOW: u8 = 0;
+pub(super) const NEVER: Revision = Revision(u64::MAX);
 
 /// A reader's place in the changes of one range of keys.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +33,32 @@ pub struct Cursor {
     index_switches: u32,
     /// The table whose keys these are, unless that is the default one.
     pub table: Option<TableId>,
+    /// The receipts for the pieces that have none, since they lie on a [floor](super::watch) and span many groups' keys.
+    /// They are listed by group and hash.
+    kept: BTreeMap<(GroupId, u64), Receipt>,
+    /// Where a page leaves its keys if that loses nothing. It is not stored.
+    floor: Option<Floor>,
+}
+
+/// A place that keys of many groups can share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Floor {
+    pub since: Revision,
+    pub lineage: Lineage,
+}
+
+/// An extent that a group has listed as changed.
+pub(super) struct Listed {
+    pub keys: Fences,
+    pub newest: Revision,
+    /// How far that group had got.
+    pub own: Floor,
+}
+
+impl From<Floor> for Piece {
+    fn from(Floor { since, lineage }: Floor) -> Piece {
+        Piece { since, receipt: None, lineage }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +86,8 @@ impl Cursor {
             pieces: [(from.into(), Piece::default())].into(),
             index_switches: 0,
             table: None,
+            kept: BTreeMap::new(),
+            floor: None,
         }
     }
 
@@ -139,6 +173,16 @@ impl Cursor {
         self.divide(keys).iter().all(|(_, piece)| piece.since > Revision::OF_FORMAT_7)
     }
 
+    /// Returns the keys of which no page has told it that.
+    pub(super) fn unknown_places(&self) -> RangeSet {
+        let mut unknown = RangeSet::default();
+        let pieces = self.divide(&self.range).into_iter();
+        pieces
+            .filter(|(_, piece)| piece.since <= Revision::OF_FORMAT_7)
+            .for_each(|(keys, _)| unknown.insert(&keys));
+        unknown
+    }
+
     fn divide(&self, keys: &Fences) -> Vec<(Fences, Piece)> {
         let Some(keys) = keys.intersect(&self.range) else { return Vec::new() };
         let first = self.piece_at(&keys.low);
@@ -153,8 +197,9 @@ impl Cursor {
         let mut bytes = postcard::to_extend(&fields, MAGIC.to_vec()).expect("it is keys and numbers");
         // Earlier releases pass over these, and write none.
         let lineages = Vec::from_iter(self.pieces.values().map(|piece| piece.lineage));
-        let has_lineages =
-            self.table.is_some() || lineages.iter().any(|&lineage| lineage != Lineage::UNKNOWN);
+        let has_lineages = self.table.is_some()
+            || !self.kept.is_empty()
+            || lineages.iter().any(|&lineage| lineage != Lineage::UNKNOWN);
         if self.index_switches > 0 || has_lineages {
             bytes.extend(self.index_switches.to_be_bytes());
         }
@@ -162,6 +207,11 @@ impl Cursor {
             bytes = postcard::to_extend(&lineages, bytes).expect("they are numbers");
         }
         bytes.extend(self.table.into_iter().flat_map(TableId::prefix));
+        if !self.kept.is_empty() {
+            bytes.push(RECEIPTS_FOLLOW);
+            bytes =
+                postcard::to_extend(&Vec::from_iter(self.kept.values()), bytes).expect("they are numbers");
+        }
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
         bytes
     }
@@ -181,7 +231,13 @@ impl Cursor {
         };
         pieces.values_mut().zip(lineages).for_each(|(piece, lineage)| piece.lineage = lineage);
         let table = TableId::of(rest);
-        tiles.then_some(Cursor { range, epoch, pieces, index_switches, table }).ok_or(DamagedCursor)
+        let kept: Vec<Receipt> = match rest.get(table.map_or(0, |_| TABLE_PREFIX_BYTES)..) {
+            Some([RECEIPTS_FOLLOW, rest @ ..]) => postcard::from_bytes(rest).map_err(|_| DamagedCursor)?,
+            _ => Vec::new(),
+        };
+        let kept = kept.into_iter().map(|receipt| ((receipt.group, receipt.hash), receipt)).collect();
+        let cursor = Cursor { range, epoch, pieces, index_switches, table, kept, floor: None };
+        tiles.then_some(cursor).ok_or(DamagedCursor)
     }
 
     /// Returns the most pieces that decoding these bytes can make. Each takes at least three of them.
@@ -211,7 +267,128 @@ impl Cursor {
     }
 
     pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
-        self.pieces.values().filter_map(|piece| piece.receipt)
+        self.pieces.values().filter_map(|piece| piece.receipt).chain(self.receipts_kept())
+    }
+
+    /// Returns into how many pieces it divides its range.
+    pub fn pieces(&self) -> usize {
+        self.pieces.len()
+    }
+
+    /// Returns a page that changes nothing, by which a reader can tell that the cluster still answers.
+    pub fn page_of_no_keys(&self) -> ChangePage {
+        let forgotten = Some(Forgotten::default());
+        ChangePage {
+            replaced: Vec::new(),
+            records: Default::default(),
+            end: Some(self.range.low.clone().into()),
+            next_revision: self.hindmost().unwrap_or(Revision::OF_FORMAT_7),
+            group: GroupId(0),
+            epoch: self.epoch.unwrap_or(Epoch { cluster: 0, recovery: 0 }),
+            removals: Some(Removals {
+                forgotten,
+                index_switches: self.index_switches,
+                ..Removals::default()
+            }),
+        }
+    }
+
+    /// Whether some of its pieces may span the keys of many groups.
+    pub(super) fn has_floor(&self) -> bool {
+        !self.kept.is_empty()
+    }
+
+    pub(super) fn receipts_kept(&self) -> impl Iterator<Item = Receipt> {
+        self.kept.values().copied()
+    }
+
+    pub(super) fn receipts_kept_of(&self, group: GroupId) -> impl Iterator<Item = Receipt> {
+        self.kept.range((group, 0)..=(group, u64::MAX)).map(|(_, &receipt)| receipt)
+    }
+
+    /// Keeps the receipts of all its pieces by group too.
+    pub(super) fn keep_receipts(&mut self) {
+        self.pieces
+            .values()
+            .filter_map(|piece| piece.receipt)
+            .for_each(|receipt| keep(&mut self.kept, receipt));
+    }
+
+    /// Notes that a group has accepted these receipts in giving its own.
+    pub(super) fn replace_receipts<'a>(
+        &mut self,
+        accepted: impl Iterator<Item = &'a Receipt>,
+        given: Receipt,
+    ) {
+        // A leader whose disks are full accepts entries that it has logged, but its receipt names only those it has applied.
+        for accepted in accepted.filter(|it| it.group != given.group || it.log_index() <= given.log_index()) {
+            let name = (accepted.group, accepted.hash);
+            if self.kept.get(&name).is_some_and(|kept| accepted.implies(kept)) {
+                self.kept.remove(&name);
+            }
+        }
+        keep(&mut self.kept, given);
+    }
+
+    pub(super) fn aim_pages_at(&mut self, floor: Option<Floor>) {
+        self.floor = floor;
+    }
+
+    /// Notes that `keys` have had no change from revision `asked` on but in the `listed` extents, which ascend, and that every
+    /// later one is on the `floor` or above it. It does not move the keys that have been `delivered` since.
+    pub(super) fn settle(
+        &mut self,
+        keys: &Fences,
+        asked: Revision,
+        floor: Floor,
+        listed: &[&Listed],
+        delivered: &RangeSet,
+    ) {
+        self.keep_receipts();
+        let cuts = listed.iter().map(|it| &it.keys).chain([keys]).flat_map(Fences::bounds);
+        for cut in cuts.filter(|cut| self.range.contains(cut)) {
+            self.pieces.insert(cut.clone(), self.piece_at(cut));
+        }
+        let (mut listed, mut settled) = (listed.iter().peekable(), Vec::<(Key, Piece)>::new());
+        for (part, own) in self.divide(&self.range) {
+            while listed.next_if(|it| !it.keys.high.is_above(&part.low)).is_some() {}
+            let is_told = keys.contains(&part.low)
+                && own.since >= asked.max(Revision::OF_FORMAT_7.next())
+                && delivered.overlapping(&part).next().is_none();
+            let piece = match listed.peek().filter(|it| it.keys.contains(&part.low)) {
+                _ if !is_told => own,
+                None => floor.into(),
+                Some(extent) if extent.newest < own.since.min(floor.since) => floor.into(),
+                Some(extent) if own.since == NEVER => extent.own.into(),
+                Some(_) => own,
+            };
+            if settled.last().is_none_or(|(_, last)| *last != piece) {
+                settled.push((part.low, piece));
+            }
+        }
+        self.pieces = settled.into_iter().collect();
+    }
+
+    /// Says whether the floor would do as the place of the keys that a page has covered: the reader has then seen all below it, and
+    /// nothing that it would be sent again.
+    fn is_on(&self, floor: Floor, keys: &Fences, page: &ChangePage) -> bool {
+        let places =
+            || self.pieces_inside(keys).map(|(_, it)| it.since).chain([self.piece_at(&keys.low).since]);
+        (page.next_revision >= floor.since && page.lineage() == floor.lineage)
+            && places().all(|since| since <= floor.since)
+            && page.records.iter().all(|record| record.revision < floor.since)
+            && (page.replaced.is_empty() || places().all(|since| since == Revision::NONE))
+            && page
+                .removals
+                .as_ref()
+                .is_some_and(|it| it.last_delete < floor.since && it.ranges().next().is_none())
+    }
+
+    /// Returns the least revision that the reader has yet to see at the start of `keys`, and the first of them for which that holds.
+    pub(super) fn first_place(&self, keys: &Fences) -> (Fences, Revision) {
+        let high =
+            self.pieces_inside(keys).next().map_or(keys.high.clone(), |(low, _)| High::Key(low.clone()));
+        (Fences { low: keys.low.clone(), high }, self.piece_at(&keys.low).since)
     }
 
     /// Returns the receipts of the last pages that covered these keys, which must begin in the cursor's range.
@@ -261,16 +438,23 @@ impl Cursor {
             let emptied = self.pieces.values_mut().filter(|piece| piece.since == Revision::NONE);
             emptied.for_each(|piece| piece.receipt = None);
         }
+        let mut piece = Piece { since: page.next_revision, receipt, lineage: page.lineage() };
+        if let Some(floor) = self.floor.filter(|&floor| self.is_on(floor, keys, page)) {
+            receipt.into_iter().for_each(|receipt| keep(&mut self.kept, receipt));
+            piece = floor.into();
+        }
         if let Some(high) = keys.high.key().filter(|high| self.range.contains(high)) {
             self.pieces.insert(high.clone(), self.piece_at(high));
         }
         for low in self.pieces_inside(keys).map(|(low, _)| low.clone()).collect::<Vec<_>>() {
             self.pieces.remove(&low);
         }
-        let piece = Piece { since: page.next_revision, receipt, lineage: page.lineage() };
         self.pieces.remove(&keys.low);
         if keys.low == self.range.low || self.piece_at(&keys.low) != piece {
             self.pieces.insert(keys.low.clone(), piece);
+        }
+        if let Some(high) = keys.high.key().filter(|high| self.pieces.get(*high) == Some(&piece)) {
+            self.pieces.remove(high);
         }
         self.epoch = Some(page.epoch);
     }
@@ -283,6 +467,13 @@ impl Cursor {
     fn pieces_inside<'a>(&'a self, keys: &'a Fences) -> impl Iterator<Item = (&'a Key, &'a Piece)> {
         let later = self.pieces.range::<Key, _>((Bound::Excluded(&keys.low), Bound::Unbounded));
         later.take_while(|(low, _)| keys.high.is_above(low))
+    }
+}
+
+fn keep(kept: &mut BTreeMap<(GroupId, u64), Receipt>, receipt: Receipt) {
+    if !planted!(WatchForgetsReceipts) {
+        let known = kept.entry((receipt.group, receipt.hash)).or_insert(receipt);
+        *known = if known.implies(&receipt) { *known } else { receipt };
     }
 }
 

@@ -31,6 +31,11 @@ impl Default for Pace {
 }
 
 impl Pace {
+    /// Returns the pace of keys that have had no change up to now.
+    pub fn quiet(now: Time) -> Pace {
+        Pace { changes_a_second: 0.0, answered_at: Some(now) }
+    }
+
     /// Notes an answer with so many changes. The first may have those of any length of time, and does not count.
     pub fn note(&mut self, now: Time, changes: usize) {
         if let Some(before) = self.answered_at.replace(now) {

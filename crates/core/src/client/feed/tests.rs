@@ -161,7 +161,7 @@ fn a_cursor_presents_the_latest_receipt_of_each_history_that_served_its_keys() {
     let receipt = |hash, index| Receipt { group: GroupId(1), index, hash, recovery: 1 };
     let mut poller = Poller::new(Cursor::new(b"", None), Until::CaughtUp);
     for (end, receipt) in [(Some("a"), receipt(7, 1)), (Some("b"), receipt(7, 2)), (None, receipt(8, 5))] {
-        let Poll { span, seen, request } = poller.poll(Time::ZERO).unwrap();
+        let Poll { span, seen, request, .. } = poller.poll(Time::ZERO).unwrap();
         assert!(seen.is_empty() && request.since == Revision::NONE);
         poller
             .handle_page(Time::ZERO, span, &page(end.map(Bytes::from), receipt.index), Some(receipt))

@@ -17,11 +17,15 @@ impl ReceiptKey {
     /// Returns the receipt with the tag that this key gives it.
     #[inline]
     pub fn tag(&self, receipt: Receipt) -> Receipt {
+        receipt.with_tag(self.code(&[receipt.group.0.into(), receipt.hash, receipt.log_index()]))
+    }
+
+    /// Returns the code of these words. Each use of the key must have its own number of them.
+    #[inline]
+    pub fn code(&self, words: &[u64]) -> u64 {
         let mut hasher = SipHasher24::new_with_key(&self.0);
-        for word in [receipt.group.0.into(), receipt.hash, receipt.log_index()] {
-            hasher.write(&word.to_le_bytes());
-        }
-        receipt.with_tag(hasher.finish())
+        words.iter().for_each(|word| hasher.write(&word.to_le_bytes()));
+        hasher.finish()
     }
 }
 

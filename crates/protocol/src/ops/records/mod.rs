@@ -19,6 +19,7 @@ pub mod removals;
 pub mod revisions;
 pub mod revocations;
 pub mod summary;
+pub mod sweep;
 pub mod tail;
 pub(crate) mod unapplied;
 pub mod write;

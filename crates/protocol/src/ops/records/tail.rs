@@ -94,6 +94,7 @@ impl Tail {
                 self.since(self.whole_from, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
             }),
             Command::AdvanceRevisions(_)
+            | Command::CatchUp(..)
             | Command::Forget(..)
             | Command::Pin(_)
             | Command::ForgetSessions { .. }

@@ -46,6 +46,7 @@ fn confine_to_default(op: &mut Op, roster: &Roster) -> Option<Outcome> {
         // A snapshot reads nothing by itself, and one of all keys serves for every table.
         Op::Locate { .. } | Op::Snapshots(_) => return None,
         Op::AtSnapshot(read) => return confine_to_default(&mut read.op, roster),
+        Op::Sweep(_) if begins_beyond => reserved(),
         // Its leader ends the page, so that the reader asks for the rest, and drops what it had there before format 10.
         Op::Changes(_) if !begins_beyond => return None,
         Op::Changes(request) => Outcome::Changes(Box::new(nothing_beyond(request, roster))),

@@ -15,7 +15,7 @@ use crate::ops::identity::mend::{self, Obstacle};
 use crate::ops::identity::recover;
 use crate::ops::index::IndexCommand;
 use crate::ops::records::pins::PinCommand;
-use crate::ops::records::{logged, revisions};
+use crate::ops::records::{logged, revisions, sweep};
 use crate::ops::tree::handoff;
 use crate::ops::{Command, WriteEffect};
 use crate::recovery::{GroupRequest, RecoveryReply};
@@ -34,6 +34,14 @@ impl Leader {
         }
         match &query.ask {
             Ask::Op(Op::Write { .. }) => self.take_write(query, core, env),
+            Ask::Op(Op::Sweep(request))
+                if env.now - query.arrived < sweep::AIM_PATIENCE
+                    && core.is_current()
+                    && !self.refuses_puts()
+                    && sweep::take_aim(request, &core.state, &mut self.proposals, env) =>
+            {
+                self.park(query, env)
+            }
             Ask::Op(_) | Ask::CheckReceipt(_) => self.rounds.push(query),
             Ask::Presenting(_) | Ask::PresentingSome(..) => unreachable!("it was unpacked when it arrived"),
             Ask::Descend(level, point) => {

@@ -126,7 +126,8 @@ impl World {
     pub fn submit_presenting(&mut self, client: ClientNo, op: Op, seen: Seen, timeout: Duration) -> Ticket {
         let implied = Scope::implied_by(&op);
         // Walks then go through all tables, so that the history sees whatever is lost in any.
-        let is_walk = op.is_read() && matches!(op.declaration().keys, Keys::Range { reverse: false, .. });
+        let is_walk = matches!(op, Op::Sweep(_))
+            || (op.is_read() && matches!(op.declaration().keys, Keys::Range { reverse: false, .. }));
         let scope = if is_walk && self.clients.uses_tables { Scope::Tree } else { implied };
         self.submit_in(client, op, (scope, seen), timeout)
     }
