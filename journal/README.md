@@ -428,7 +428,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [496](bug-496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |
 | [503](bug-503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
 | [504](bug-504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | open |
-| [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | open |
+| [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | fixed |
 | [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | open |
 | [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
 | [554](bug-554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |

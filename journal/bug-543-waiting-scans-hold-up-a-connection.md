@@ -4,6 +4,9 @@
 
 **Cause.** A machine reserves memory for each reply before it is built, and expects the largest page until a connection's pages prove small. Once the caller's share is used up, the machine stops reading the connection.
 
-**Fix.** There is none, and none was tried. Reading on would mean refusing or setting aside the scans that have no room, where sound bulk readers are now only held back.
+**Fix.** The forecast lapses once it has held a connection back for 15 to 30 ms in which no reply came, and each lapse halves the size that is expected of the next reply. So 4,000 waiting scans take six lapses.
+The forecast never bounded memory by itself: a reply for which there is no room is dropped, and its request refused as overload. It only spares a slow reader those refusals, and such a reader has unsent replies, which never lapse.
 
-**Test.** `known_543_*` in `crates/server/src/net/clients/hoarding.rs` is expected to fail.
+We also considered setting the scans aside by group, which needs a table of requests for each connection, and does nothing for requests that name no group.
+
+**Test.** `a_lookup_is_served_while_scans_on_its_connection_wait_for_a_dead_group` in `crates/server/src/net/clients/hoarding.rs`.

@@ -77,3 +77,23 @@ One run in CI failed with four writes that were "turned away", with 13 ms of the
 
 The judge was out of date. It took a request for timed out only if it had under a millisecond left. Since the fix of [bug 303](bug-303-last-attempt-is-unanswered.md), a machine gets nine tenths of a write's timeout, and the client then refuses the write and does not leave it in doubt.
 The judge now also counts a write as timed out if it ends in its last tenth, and no machine has said anything but `BUSY`. The earlier client kept such a write until its deadline, so the same requests are judged as before that fix.
+
+## The last refusals came from machines that were cut off
+
+The simulator's test allowed no failure, and had none. But it did not look at waits. With 60 machines, up to 18 requests for healthy ranges in each run took over a second, and the slowest 1.8 s, which is 50 ms short of the time at which a client refuses. Their traces showed three things.
+
+1. **A machine that was cut off kept a request for up to 1.2 s.** It knew after 300 ms that it heard no majority, and went on to survey its own zone. Its clients did not take it for silent, since it answered their other requests with refusals.
+2. **The client then asked another machine of that zone,** although it knew of sound ones, and waited as long again.
+3. By reading, **such a machine could refuse without saying that it may be cut off.** A search gives a group up after 450 ms. A machine gives its mates up after 300, but that is four times as long while it is quiescent on a crowded computer, and up to 3 s longer if they have run late. The failed runs were all on crowded computers, and the refusals were of the first second.
+
+Now a machine that may be cut off *sends back* every request that would have to wait for a leader or a survey, if the request names a group. Such a client has a route, and so knows other machines. It passes over all that have said that they may be cut off, and pays nothing for the retry.
+If there are no others, it leaves the group out, and gets the whole search as before. That matters, since a machine whose own mates are dead is not cut off, and may be the only one that its client can reach. A search that waits also ends quiescence, and only a mate that was heard just now counts.
+
+| 60 simulated machines, seeds 1 to 4 | Before | After |
+|---|---|---|
+| Requests for healthy ranges that took over a second | 5, 2, 3, 5 | None |
+| The slowest of them, s | 1.81, 1.19, 1.16, 1.34 | 0.71, 0.30, 0.73, 0.31 |
+| The median refusal of a dead range, ms | 490 to 522 | 3 to 4 |
+
+The waits of 0.7 s are for keys that had just left a group which then died. A search turns to the survey only once that group counts as down.
+A flag in the request would have done as well as the group's name, but every request would have had to carry it. A notice from the machine to all its clients would have broken the rule that each request has one reply.

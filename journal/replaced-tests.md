@@ -1124,3 +1124,7 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 `test_a_reader_that_dies_after_emptying_a_range_is_sent_it_again` needs a whole leaf to be replaced, and so now first makes more deletes than a group keeps notes of. Its assertions are the same.
 `changes::a_range_that_an_interrupted_run_has_emptied_is_printed_whole_by_the_next` needs a range that is replaced and has records, and now gets one by a range delete and a put.
 `feed-meets-a-handoff` expected some records to be sent again after a delete, and now expects none. The copy must be exact, as before.
+
+## Forecasts that lapse
+
+`a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room` used up its party's room with requests that were never answered. Those no longer hold any ([bug 543](bug-543-waiting-scans-hold-up-a-connection.md)), so it now does that with replies that are not read. Its assertion is the same.

@@ -60,8 +60,10 @@ const OVERLOAD_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Durati
 pub struct Attempt {
     pub request: u64,
     pub peer: Peer,
-    /// The group that it named.
+    /// The group in which it expected the key.
     pub group: Option<GroupId>,
+    /// False if the request left the group out, so as to be [searched for in any case](Operation::insists).
+    pub names_group: bool,
     pub sent: Time,
     /// When it was sent, or last found to be waiting behind other requests or responses.
     pub awaited_since: Time,
@@ -125,6 +127,8 @@ struct Setbacks {
     /// How many of those said instead that the request is [too new](is_too_new) for them.
     too_new: usize,
     first_unavailable: Time,
+    /// How often a machine has sent it back unserved, because it may be cut off.
+    sent_back: usize,
     /// Another machine has reached the range since.
     is_contradicted: bool,
     /// The machines to pass over next time if there are others, with the one that failed it last at the end.
@@ -308,6 +312,12 @@ impl<T> Operation<T> {
                 // One opinion is all that a probe needs: the operations behind it will collect their own.
                 setbacks.hopeless |= matches!(self.purpose, Purpose::Probe(_));
                 (self.charge, pause) = (Charge::Free, Duration::ZERO);
+            }
+            Busy | Unknown if failure.may_be_cut_off && attempt.names_group => {
+                setbacks.sent_back += 1;
+                if setbacks.sent_back <= HEARSAY {
+                    (self.charge, pause) = (Charge::Free, Duration::ZERO);
+                }
             }
             Unavailable | Busy | Unknown => {}
         }
@@ -533,6 +543,18 @@ impl<T> Operation<T> {
         !matches!(self.purpose, Purpose::Probe(probe) if probe.suspect == peer)
             && !self.live(now).any(|attempt| attempt.peer == peer)
             && !self.setbacks.as_deref().is_some_and(has_spoken)
+    }
+
+    /// Whether it should pass over the machines that may be cut off, its leader included, while there are others.
+    pub fn seeks_witness(&self) -> bool {
+        self.setbacks.as_ref().is_some_and(|s| (1..HEARSAY).contains(&(s.sent_back + s.hearsay)))
+    }
+
+    /// Whether its next request should name no group, so that the machine does not send it back. One whose own groups are dead
+    /// may still find the key, and otherwise it is time for an opinion.
+    pub fn insists(&self, is_machine_cut_off: bool) -> bool {
+        let sent_back = self.setbacks.as_ref().map_or(0, |setbacks| setbacks.sent_back);
+        sent_back >= if is_machine_cut_off { 1 } else { HEARSAY }
     }
 
     pub fn is_fresh_read(&self) -> bool {

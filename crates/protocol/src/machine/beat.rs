@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
+use crate::env::Env;
 
 const TICK: Duration = Duration::from_millis(50);
 /// Three pulses still fit into the silence after which a machine is taken for dead.
@@ -50,6 +51,15 @@ impl Ticker {
     /// Something has arrived that ends quiescence, and leaves the machine idle.
     pub fn rouse(&mut self, now: Time) {
         self.roused_at = now;
+    }
+
+    /// Some request is waiting for a leader, so a silent machine must be missed in the usual time, even on a crowded computer.
+    pub fn watch_closely(&mut self, env: &mut Env) {
+        if env.is_crowded {
+            self.rouse(env.now);
+            env.peers.lateness.set_quiescent(env.now, false);
+            env.wants_tick = true;
+        }
     }
 
     /// Whether the machine has had nothing to do for long enough to be quiescent.

@@ -229,12 +229,7 @@ impl Machine {
             Message::Farewell => env.petition(Change::Told(from)),
             Message::LivenessReports(changes) => env.petitions.gather(changes),
             Message::WhoLeads(group) => {
-                if env.is_crowded {
-                    // Some request is waiting for this group, so a silent leader must be missed in the usual time.
-                    self.beat.rouse(env.now);
-                    env.peers.lateness.set_quiescent(env.now, false);
-                    env.wants_tick = true;
-                }
+                self.beat.watch_closely(env);
                 self.inquirers.answer(from, group, self.replicas.outlook_for_searches(group, env), env)
             }
             Message::LeaderStatus(group, outlook) => {

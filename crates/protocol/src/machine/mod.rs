@@ -554,6 +554,12 @@ impl Machine {
         self.deliver_answers();
         let news = self.env.leader_cache.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
+        if self.searches.is_any_stalled() {
+            self.beat.watch_closely(&mut self.env);
+            if self.replicas.may_be_cut_off(&self.env) {
+                self.searches.send_stalled_back(&self.env);
+            }
+        }
         self.deliver_finished();
         self.clock_inquiries.poll(&mut self.env);
         self.inspections.poll(&mut self.env);

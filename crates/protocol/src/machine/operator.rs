@@ -83,7 +83,9 @@ impl Machine {
                 let response = Response { route: route.map(Box::new), ..self.env.response(id, outcome) };
                 self.env.replies.push((client, response));
             }
-            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, deadline),
+            Ok(Sequel::Search(ask)) => {
+                self.search(Owner::Client { client, id, caller: None, has_route: false }, ask, deadline)
+            }
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }

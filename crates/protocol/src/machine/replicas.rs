@@ -146,6 +146,18 @@ impl Replicas {
         self.active().filter(|replica| !is_led(replica.outlook(env))).count()
     }
 
+    /// Whether this machine is a poor judge of the groups that do not answer it. A mate that has run late is taken for alive for
+    /// seconds, and a search gives up sooner than that. So only one that was heard just now shows that the network works.
+    pub fn may_be_cut_off(&self, env: &Env) -> bool {
+        let is_heard = |id| id == env.me || env.peers.heard_within(env.peers.silence(), env.now, id);
+        let is_in_touch = |replica: &Replica| match replica.outlook(env) {
+            LeaderStatus::NoMajority => false,
+            LeaderStatus::Following(leader) => is_heard(leader),
+            _ => replica.core().consensus.membership().has_majority(is_heard),
+        };
+        self.active().next().is_some() && !self.active().any(is_in_touch)
+    }
+
     /// Whether the roster is up to date, and enough sound members of each group have answered to rebuild its replica here.
     pub fn are_held_elsewhere(&self, env: &Env) -> bool {
         let is_roster_known =

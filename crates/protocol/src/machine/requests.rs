@@ -126,7 +126,8 @@ impl Machine {
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
             replica.handle_query(query(op, seen, knows_route), &mut self.env);
         } else {
-            self.search_presenting(Owner::Client(client, id, caller), Ask::Op(op), seen, deadline);
+            let owner = Owner::Client { client, id, caller, has_route: group.is_some() };
+            self.search_presenting(owner, Ask::Op(op), seen, deadline);
         }
     }
 
@@ -160,7 +161,7 @@ impl Machine {
                 (Origin::Search { machine, ticket, .. }, answer) => {
                     self.env.answer_search(machine, ticket, answer)
                 }
-                (Origin::Client { client, id, caller, .. }, answer) => match answer.take_receipt() {
+                (Origin::Client { client, id, caller, knows_route }, answer) => match answer.take_receipt() {
                     (Answer::Done { outcome, found }, receipt) => {
                         let found = found.map(|found| (found, self.env.me));
                         let response = Response { receipt, ..response(id, outcome, found, &self.env) };
@@ -171,7 +172,10 @@ impl Machine {
                         self.env.reply(client, id, Outcome::Failed(Failure::overtaken()))
                     }
                     // The client's route was stale, so the machine finds the way for it.
-                    _ => self.search_presenting(Owner::Client(client, id, caller), ask, seen, deadline),
+                    _ => {
+                        let owner = Owner::Client { client, id, caller, has_route: knows_route };
+                        self.search_presenting(owner, ask, seen, deadline)
+                    }
                 },
             }
         }
@@ -183,7 +187,7 @@ impl Machine {
     pub(super) fn deliver_finished(&mut self) {
         for mut finished in self.searches.take_finished() {
             match finished.owner {
-                Owner::Client(client, id, _) => {
+                Owner::Client { client, id, .. } => {
                     let response = self.response_after_search(id, finished);
                     self.env.replies.push((client, response));
                 }
@@ -232,7 +236,7 @@ impl Machine {
             *path = above.chain([found.leaf.clone()]).collect();
         }
         if let Outcome::Failed(failure) = &mut outcome {
-            failure.may_be_cut_off |= self.replicas.has_no_majority(&self.env);
+            failure.may_be_cut_off |= self.replicas.may_be_cut_off(&self.env);
         }
         let mut response =
             Response { forwards, root_restarts, receipt, ..response(id, outcome, found, &self.env) };

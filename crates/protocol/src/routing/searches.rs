@@ -40,8 +40,14 @@ const STALL_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Owner {
-    /// A connection, the id of its request, and the caller that the request names.
-    Client(ClientId, u64, Option<Caller>),
+    /// A connection, the id of its request, the caller that the request names, and whether it names a group. A client that
+    /// does has a route, and so knows of other machines.
+    Client {
+        client: ClientId,
+        id: u64,
+        caller: Option<Caller>,
+        has_route: bool,
+    },
     InternalQuery(GroupId, InternalQueryId),
     /// A lookup of a parcel, and which of its searches this is.
     Lookup(LookupId, u16, crate::PartyId),
@@ -120,7 +126,7 @@ impl Searches {
             refusal = Some("this machine has no memory for more writes that wait for their groups");
         }
         if refusal.is_none()
-            && let Owner::Client(client, ..) = owner
+            && let Owner::Client { client, .. } = owner
             && !self.make_room(client.party(), &search, guide)
         {
             refusal = Some("this machine is forwarding more requests than it can queue");
@@ -164,7 +170,7 @@ impl Searches {
         let budget =
             if guide.env.storage.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
         let (budget, group) = (guide.env.storage.cache.buffer_of(budget), newcomer.first_group(guide));
-        let Owner::Client(client, ..) = newcomer.owner else { return true };
+        let Owner::Client { client, .. } = newcomer.owner else { return true };
         let party = self.crowds_of.get(&client.party());
         let (of_group, total) = (self.crowds.value_bytes_of(group), self.crowds.value_bytes());
         let of_party = party.map_or(0, Crowds::value_bytes);
@@ -217,6 +223,21 @@ impl Searches {
             .extend(self.active.iter().filter(|(_, search)| search.waits_for(machine)).map(|(&id, _)| id));
     }
 
+    /// Whether some search waits for a leader to be found, or for a finding.
+    pub fn is_any_stalled(&self) -> bool {
+        !self.stalled.is_empty()
+    }
+
+    /// Ends those of them whose clients can ask another machine. One that may be cut off would keep them for a second, and then
+    /// call a healthy range unavailable (Rule 5).
+    pub fn send_stalled_back(&mut self, env: &Env) {
+        let has_route =
+            |id: &SearchId| matches!(self.active[id].owner, Owner::Client { has_route: true, .. });
+        for id in self.stalled.iter().copied().filter(has_route).collect::<Vec<_>>() {
+            self.proceed(id, self.active[&id].send_back(), env);
+        }
+    }
+
     /// `news` says that a leader has been found or lost.
     pub fn poll(&mut self, news: bool, guide: &mut SearchContext<'_>) {
         let mut due = if news { std::mem::take(&mut self.stalled) } else { BTreeSet::new() };
@@ -255,7 +276,7 @@ impl Searches {
         let search = self.active.get_mut(&id).expect("the search is active");
         self.timers.remove(&(search.wake, id));
         self.stalled.remove(&id);
-        if let Owner::Client(client, ..) = search.owner {
+        if let Owner::Client { client, .. } = search.owner {
             let own = self.crowds_of.entry(client.party()).or_default();
             for crowds in [&mut self.crowds, &mut *own] {
                 match next {

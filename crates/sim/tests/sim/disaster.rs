@@ -11,10 +11,10 @@ use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Party, Setup, Tic
 use rightlink_tree::{Level, RangeSet};
 use rightlink_wire::{Op, Write};
 
+use crate::sweep::sweep;
+
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(2);
-const SEED: u64 = 1;
-const MACHINES: u32 = 300;
 const ZONES: u32 = 3;
 const DEPOTS: usize = 100;
 const REQUESTS_A_SECOND: u32 = 1500;
@@ -29,13 +29,13 @@ struct Floor {
 }
 
 impl Floor {
-    fn new() -> Result<Floor, Violation> {
+    fn new(setup: Setup) -> Result<Floor, Violation> {
         let settings = Settings { leaf_records: 8, fanout: 16, ..Settings::default() };
-        let mut world =
-            World::new(Setup { seed: SEED, machines: MACHINES, zones: ZONES, settings, ..Setup::default() });
+        let (rng, mut world) =
+            (Rng::with_seed(setup.seed), World::new(Setup { zones: ZONES, settings, ..setup }));
         world.await_groups()?;
         let scanners = (0..DEPOTS).map(|_| world.add_client(ClientKind::Smart(world.machines()))).collect();
-        Ok(Floor { world, rng: Rng::with_seed(SEED), scanners, edges: [0; DEPOTS], sent: Vec::new() })
+        Ok(Floor { world, rng, scanners, edges: [0; DEPOTS], sent: Vec::new() })
     }
 
     fn work(&mut self, seconds: u32) -> Result<(), Violation> {
@@ -95,7 +95,7 @@ impl Floor {
 
 #[test]
 fn healthy_ranges_serve_throughout_and_few_machines_survey() -> Result<(), Violation> {
-    let mut floor = Floor::new()?;
+    let mut floor = Floor::new(Setup { seed: 1, machines: 300, ..Setup::default() })?;
     floor.work(8)?;
     floor.sent.clear();
     let spared = floor.strike()?;
@@ -126,6 +126,28 @@ fn healthy_ranges_serve_throughout_and_few_machines_survey() -> Result<(), Viola
     }
     assert!((floor.sent.len() / 3..floor.sent.len()).contains(&served), "{served} were served");
     floor.world.check_history()
+}
+
+/// A machine that was cut off kept a request for over a second, and two in a row had it refused. On a crowded computer, one that
+/// has been idle is also the last to notice that it is cut off.
+#[test]
+fn no_machine_that_is_cut_off_holds_up_a_request_for_a_healthy_range() {
+    sweep(1..5, |seed| {
+        let mut floor = Floor::new(Setup { seed, machines: 60, is_crowded: seed > 2, ..Setup::default() })?;
+        floor.work(6)?;
+        floor.world.run_for(5 * SECOND)?;
+        floor.sent.clear();
+        let spared = floor.strike()?;
+        floor.work(1)?;
+        let healthy = floor.keys_with_a_majority(&spared)?;
+        floor.work(1)?;
+        for &ticket in &floor.sent {
+            let ended = floor.world.wait(ticket)?;
+            let is_healthy = ended.op.point().is_some_and(|point| healthy.covers(point));
+            assert!((ended.result.is_ok() && ended.took < SECOND) || !is_healthy, "{ended:?}");
+        }
+        floor.world.check_history()
+    })
 }
 
 fn has_majority(members: &[MachineId], spared: &[MachineId]) -> bool {

@@ -352,6 +352,15 @@ impl Connections {
         self.machines.iter().any(|m| is_connected(m) && m.heard_at > since && now >= m.cut_off_until)
     }
 
+    /// Lists the machines that have lately said that they may be cut off.
+    pub fn cut_off(&self, now: Time) -> impl Iterator<Item = Peer> {
+        self.peers().map(|(peer, _)| peer).filter(move |&peer| self.is_cut_off(now, peer))
+    }
+
+    pub fn is_cut_off(&self, now: Time, peer: Peer) -> bool {
+        now < self.machine(peer).cut_off_until
+    }
+
     pub fn note_cut_off(&mut self, now: Time, peer: Peer) {
         self.machine_mut(peer).cut_off_until = now + SHUN;
     }

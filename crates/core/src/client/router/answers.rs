@@ -84,7 +84,7 @@ impl<T> Router<T> {
             if served {
                 self.pass_room_on(now, slot);
             }
-            if let Some(group) = attempt.detour {
+            if let Some(group) = attempt.detour.filter(|_| !(may_be_cut_off && attempt.names_group)) {
                 self.detours.handle_answer(group);
                 self.wake_all(self.agenda.awaiting(Event::Scouted(group)).collect());
                 // A new leader that is asked for the right group sees nothing to correct, and sends no route.

@@ -100,9 +100,12 @@ impl<T> Router<T> {
         // the last is passed over, since the others would forward to the same leader.
         let failed = operation.rotate_from();
         let first = if members.is_some() { failed.len().saturating_sub(1) } else { 0 };
-        let mut choices = (first..=failed.len()).map(|forgiven| {
-            let is_new = |peer| may_ask(peer) && !failed[forgiven..].contains(&peer);
-            self.connections.choose(now, members, is_new, &mut self.effects)
+        let cut_off = operation.seeks_witness().then(|| Vec::from_iter(self.connections.cut_off(now)));
+        let passed_over =
+            cut_off.as_deref().into_iter().chain((first..=failed.len()).map(|forgiven| &failed[forgiven..]));
+        let mut choices = passed_over.map(|passed_over| {
+            let is_wanted = |peer| may_ask(peer) && !passed_over.contains(&peer);
+            self.connections.choose(now, members, is_wanted, &mut self.effects)
         });
         let mut choice = choices.find(|choice| !matches!(choice, Choice::Nobody)).unwrap_or(Choice::Nobody);
         if matches!(choice, Choice::Nobody) && operation.live(now).next().is_none() {
@@ -186,6 +189,7 @@ impl<T> Router<T> {
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
         let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
         let group = route.map(|(group, _)| group);
+        let named = group.filter(|_| !operation.insists(self.connections.is_cut_off(now, peer)));
         let passed = match &operation.purpose {
             Purpose::Caller(tag) => (self.seen_by)(tag),
             Purpose::Probe(_) => None,
@@ -195,6 +199,7 @@ impl<T> Router<T> {
             request,
             peer,
             group,
+            names_group: named.is_some(),
             sent: now,
             awaited_since: now,
             writes,
@@ -252,7 +257,7 @@ impl<T> Router<T> {
         let scope = scope.unwrap_or_else(|| rightlink_wire::Scope::implied_by(&op));
         let validity = Validity { attribution, ..Validity::until(deadline) };
         let request =
-            Request { id: request, group, any_replica, caller, time_left, validity, seen, scope, op };
+            Request { id: request, group: named, any_replica, caller, time_left, validity, seen, scope, op };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }

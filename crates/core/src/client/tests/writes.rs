@@ -178,6 +178,7 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
     let mut operation = Operation::new(now, put("a"), Time::NEVER, Purpose::Caller(()));
     let attempt = |request| Attempt {
         group: None,
+        names_group: false,
         sent: Time::ZERO,
         request,
         peer,

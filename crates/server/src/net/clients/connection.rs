@@ -94,6 +94,8 @@ pub struct Connection {
     /// A moving average. It starts high, so that a new client's window opens only as replies prove small.
     typical_reply_bytes: usize,
     forecast: Forecast,
+    /// The forecast held it back at the last review, and no reply has come since.
+    is_overdue: bool,
     /// The stream may hold a whole frame, which no event would announce.
     may_hold_frame: bool,
     /// Since when every turn has left input unread, and how long that had lasted at the latest one.
@@ -117,6 +119,7 @@ impl Connection {
             in_flight: 0,
             typical_reply_bytes: 32 * 1024,
             forecast: Forecast::new(),
+            is_overdue: false,
             may_hold_frame: true,
             behind: None,
             skipped: None,
@@ -126,6 +129,25 @@ impl Connection {
 
     pub fn should_read(&self) -> bool {
         (self.may_hold_frame || self.stream.is_readable()) && self.has_room()
+    }
+
+    /// Whether its next requests are left unread only because of replies that are still to be built.
+    pub fn is_held_by_forecast(&self) -> bool {
+        (self.may_hold_frame || self.stream.is_readable())
+            && !self.ending
+            && self.stream.unsent_bytes() == 0
+            && self.forecast.awaited(self.in_flight) > 0
+            && !self.has_room()
+    }
+
+    /// Lets the [forecast](super::forecast) lapse if it has held the connection back since the last review.
+    pub fn review_forecast(&mut self) {
+        let is_held = self.is_held_by_forecast();
+        if is_held && self.is_overdue {
+            self.forecast.lapse(self.in_flight);
+            self.stream.count_replies(0);
+        }
+        self.is_overdue = is_held && !self.is_overdue;
     }
 
     pub fn should_write(&self) -> bool {
@@ -142,7 +164,8 @@ impl Connection {
     }
 
     fn has_room(&self) -> bool {
-        let forecast = self.stream.unsent_bytes() + self.in_flight * self.typical_reply_bytes;
+        let awaited = self.forecast.awaited(self.in_flight);
+        let forecast = self.stream.unsent_bytes() + awaited * self.typical_reply_bytes;
         let window_is_open =
             self.in_flight < MIN_WINDOW || (self.in_flight < MAX_WINDOW && forecast < REPLY_BUDGET_BYTES);
         !self.ending
@@ -400,7 +423,7 @@ impl Connection {
 
     pub fn reply(&mut self, mut response: Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
-        self.in_flight -= 1;
+        (self.in_flight, self.is_overdue) = (self.in_flight - 1, false);
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {

@@ -144,18 +144,17 @@ fn slow_readers_of_many_parties_are_held_back_and_lose_nothing() {
 #[test]
 fn a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room() {
     let mut machine = Machine::new();
-    let mut stalled: Vec<_> = (0..4).map(|_| machine.connect("party")).collect();
-    stalled.iter_mut().for_each(|caller| machine.send(caller, &lookups("stalled", 200)));
+    let mut slow: Vec<_> = (0..4).map(|_| machine.connect("party")).collect();
+    slow.iter_mut().for_each(|caller| machine.send(caller, &lookups("large", 200)));
     machine.run_until_idle();
     let mut caller = machine.connect("party");
     machine.send(&mut caller, &[lookups("stalled", 1), encode(2, Op::Ping)].concat());
     assert_eq!(machine.next_reply(&mut caller).outcome, Outcome::Pong);
 }
 
-/// Expected to fail (bug 543). Each scan is forecast to bring the largest page, so the connection is no longer read.
+/// Bug 543: each scan is forecast to bring the largest page.
 #[test]
-#[should_panic(expected = "the lookup waits behind the scans")]
-fn known_543_a_lookup_is_served_while_scans_on_its_connection_wait_for_a_dead_group() {
+fn a_lookup_is_served_while_scans_on_its_connection_wait_for_a_dead_group() {
     let is_served_behind = |scans| {
         let mut machine = Machine::new();
         let mut caller = machine.connect("party");
@@ -165,7 +164,7 @@ fn known_543_a_lookup_is_served_while_scans_on_its_connection_wait_for_a_dead_gr
         !machine.served.is_empty()
     };
     assert!(is_served_behind(10));
-    assert!(is_served_behind(200), "the lookup waits behind the scans");
+    assert!([200, 4000].into_iter().all(is_served_behind), "the lookup waits behind the scans");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! The client connections of one thread.
 
-use std::collections::{HashMap, VecDeque};
-use std::time::Instant;
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use mio::event::Event;
@@ -21,6 +21,8 @@ use crate::net::listener::Share;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 
 const READ_BYTES: usize = 64 * 1024;
+/// A machine answers some of a connection's requests in this time even in an overload, unless they wait for their groups.
+const REVIEW_EVERY: Duration = Duration::from_millis(15);
 
 // From its high bits down, a `ClientId` holds its party's number, a flag, a serial number, a slot and a room. The last two
 // find the connection without a search, and the serial number keeps a late reply from the slot's next tenant.
@@ -64,6 +66,9 @@ pub struct Room {
     meter: Meter,
     to_read: Vec<usize>,
     to_write: Vec<usize>,
+    /// The slots of the connections that their forecasts hold back, and when those are next reviewed.
+    held: BTreeSet<usize>,
+    review_at: Option<Instant>,
     scratch: Vec<u8>,
 }
 
@@ -96,6 +101,8 @@ impl Room {
             meter: Meter::new(readings, Instant::now()),
             to_read: Vec::new(),
             to_write: Vec::new(),
+            held: BTreeSet::new(),
+            review_at: None,
             scratch: vec![0; READ_BYTES],
         })
     }
@@ -107,6 +114,11 @@ impl Room {
     /// Whether there is more to read that no event will announce.
     pub fn is_busy(&self) -> bool {
         !self.to_read.is_empty()
+    }
+
+    /// Returns when to read although no event has come.
+    pub fn due(&self) -> Option<Instant> {
+        self.review_at
     }
 
     pub fn connections(&self) -> usize {
@@ -127,6 +139,7 @@ impl Room {
         self.seat_arrivals();
         let now = Instant::now();
         self.meter.tick(now);
+        self.review_forecasts(now);
         let mut slots = mem::take(&mut self.to_read);
         for &slot in &slots {
             let Some(seat) = self.seats.get_mut(slot) else { continue };
@@ -146,6 +159,18 @@ impl Room {
         slots.clear();
         slots.append(&mut self.to_read);
         self.to_read = slots;
+    }
+
+    fn review_forecasts(&mut self, now: Instant) {
+        if self.review_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        for slot in mem::take(&mut self.held) {
+            if let Some(seat) = self.seats.get_mut(slot) {
+                seat.connection.review_forecast();
+                self.settle(slot, Ok(()));
+            }
+        }
     }
 
     /// The reply is dropped if the client has gone.
@@ -248,9 +273,12 @@ impl Room {
 
     fn settle(&mut self, slot: usize, result: io::Result<()>) {
         if result.is_err() || self.seats[slot].connection.is_finished() {
-            self.unseat(slot);
-        } else {
-            self.list(slot);
+            return self.unseat(slot);
+        }
+        self.list(slot);
+        if self.seats[slot].connection.is_held_by_forecast() {
+            self.held.insert(slot);
+            self.review_at.get_or_insert_with(|| Instant::now() + REVIEW_EVERY);
         }
     }
 
@@ -277,7 +305,6 @@ impl Room {
 mod tests {
     use std::io::{Read, Write};
     use std::net::{Shutdown, TcpStream};
-    use std::time::Duration;
 
     use bytes::{Bytes, BytesMut};
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request, frame};

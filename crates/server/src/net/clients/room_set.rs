@@ -64,7 +64,8 @@ impl RoomSet {
     /// Returns whether anything happened before the time was up.
     pub fn wait(&mut self, own: &mut EventLoop, due: Option<Instant>) -> bool {
         let is_busy = self.is_busy();
-        let due = if is_busy { Some(Instant::now()) } else { due };
+        let review_at = self.rooms.iter().filter_map(|polled| polled.room.due()).min();
+        let due = if is_busy { Some(Instant::now()) } else { due.into_iter().chain(review_at).min() };
         let timeout = || due.map(|due| due.saturating_duration_since(Instant::now()));
         if let Some(gathering) = self.pacer.remaining(Instant::now()).filter(|_| !is_busy) {
             let timer = timeout().filter(|&timer| timer < gathering);
@@ -76,7 +77,7 @@ impl RoomSet {
         }
         self.is_gathering = false;
         let mut loops: Vec<_> = self.rooms.iter_mut().map(|polled| &mut polled.events).chain([own]).collect();
-        EventLoop::sleep_on_all(&mut loops, timeout())
+        EventLoop::sleep_on_all(&mut loops, timeout()) || (review_at.is_some() && review_at == due)
     }
 
     /// Reads the requests that have gathered, and passes them on as [`Dispatcher::round`] does.
