@@ -179,7 +179,7 @@ impl<T> Router<T> {
 }
 
 /// Returns a key in the operation's leaf, or close to it, which the client's role allows it to name.
-fn key_to_locate(op: &Op) -> Bytes {
+pub(super) fn key_to_locate(op: &Op) -> Bytes {
     match op.point().expect("an operation with a route has a place in the tree") {
         Point::At(key) => Bytes::copy_from_slice(key),
         // A reverse scan begins just below its upper bound.

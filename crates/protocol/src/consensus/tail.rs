@@ -40,13 +40,16 @@ impl Tail {
         self.entries.push_back(entry);
     }
 
-    /// Drops the entries up to `unwanted`, and then those up to `applied` while more than `budget` is left.
-    pub fn trim(&mut self, unwanted: Index, applied: Index, budget: usize) {
+    /// Drops the entries up to `unwanted`, and then those up to `applied` while more than `budget` is left. Returns whether any
+    /// of the latter went.
+    pub fn trim(&mut self, unwanted: Index, applied: Index, budget: usize) -> bool {
+        let needless = unwanted.max(self.base.index);
         while self.base.index < applied && (self.base.index < unwanted || self.bytes > budget) {
             let entry = self.entries.pop_front().expect("applied entries were appended");
             self.bytes -= weight(&entry);
             self.base = Position { term: Term(entry.term), index: Index(entry.index) };
         }
+        self.base.index > needless
     }
 }
 

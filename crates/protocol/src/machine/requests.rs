@@ -240,6 +240,7 @@ impl Machine {
         }
         let mut response =
             Response { forwards, root_restarts, receipt, ..response(id, outcome, found, &self.env) };
+        response.on_probation |= self.env.load.offload.lags(self.env.now);
         if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
             // This machine may be the one that is cut off, and the only one that its client knows.
             response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);

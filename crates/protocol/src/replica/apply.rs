@@ -19,17 +19,33 @@ const TRIM_INTERVAL_BYTES: usize = 4 << 20;
 
 /// A poll applies at least one in so many of the entries that wait, so a replica is never more than a few polls behind.
 const POLLS_BEHIND: u64 = 8;
+/// One that catches up applies so many times the usual amount, which takes a few milliseconds. The machine's other groups wait.
+const BRISK_FACTOR: usize = 8;
 
-/// Applies committed entries until they come to `most_bytes`, and asks for another poll if some may be left.
+/// How much of the log one poll applies.
+#[derive(Clone, Copy)]
+pub enum Pace {
+    Steady,
+    Brisk,
+    AtOnce,
+}
+
+/// Applies some of the committed entries, and asks for another poll if some may be left.
 pub fn committed(
-    most_bytes: usize,
+    pace: Pace,
     core: &mut Core,
     mut leader: Option<&mut Leader>,
     snapshots: &Snapshots,
     env: &mut Env,
 ) {
     let (first, last) = (core.consensus.applied().index.0, core.consensus.committed().0);
-    let least = Index(first + last.saturating_sub(first) / POLLS_BEHIND);
+    let least = Index(match pace {
+        Pace::Steady => first + last.saturating_sub(first) / POLLS_BEHIND,
+        Pace::Brisk | Pace::AtOnce => last,
+    });
+    // The entries that wait take memory.
+    let is_bounded = !matches!(pace, Pace::AtOnce) && !env.storage.cache.is_squeezed();
+    let most_bytes = if is_bounded { BRISK_FACTOR * env.limits.apply_bytes } else { usize::MAX };
     let (mut bytes, mut untrimmed_bytes) = (0, 0);
     let mut previous = core.consensus.applied();
     while let Some((index, payload)) = core.consensus.next_committed() {
@@ -56,7 +72,7 @@ pub fn committed(
             core.trim_log(snapshots, env);
             untrimmed_bytes = 0;
         }
-        if bytes >= most_bytes && index >= least {
+        if bytes >= most_bytes || (bytes >= env.limits.apply_bytes && index >= least) {
             return env.wake_at(env.now);
         }
     }

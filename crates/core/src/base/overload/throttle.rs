@@ -3,7 +3,10 @@
 //! The rate follows what copying does to clients. In each tick the machine notes the longest wait of a request, or of a sync
 //! of the log, on which the writes of other machines' clients depend. Ticks without copying show what is usual, and the rate
 //! rises or falls until the other ticks are a little worse than that. Load changes, not least when a machine has failed, so
-//! a long copy rests now and then to measure again. `journal/resumable-repair.md` has the measurements.
+//! a long copy rests now and then to measure again.
+//!
+//! What is usual may itself be a backlog, as when the survivors of a failure are at their limit. So whatever is copied while
+//! requests queue for the machine's thread is paid for at the least rate. `journal/resumable-repair.md` has the measurements.
 
 use std::time::Duration;
 
@@ -11,6 +14,8 @@ use crate::Time;
 
 /// Sent and received together. Below this, a missing copy is the greater harm.
 const LEAST_BYTES_A_SECOND: f64 = (40 << 20) as f64;
+/// A machine with time to spare takes in its requests within a turn or two.
+const BACKLOG: Duration = Duration::from_millis(3);
 /// Waits may be so many times the usual, and this much longer.
 const TOLERANCE: (f64, Duration) = (1.6, Duration::from_micros(200));
 /// The share by which one tick raises the rate if nobody waits at all.
@@ -33,6 +38,7 @@ pub struct Throttle {
     /// A moving average of the longest waits of ticks without copying.
     usual_wait: Option<Duration>,
     ticks_since_rest: u32,
+    has_backlog: bool,
 }
 
 impl Default for Throttle {
@@ -45,6 +51,7 @@ impl Default for Throttle {
             longest_wait: Duration::ZERO,
             usual_wait: None,
             ticks_since_rest: 0,
+            has_backlog: false,
         }
     }
 }
@@ -54,13 +61,19 @@ impl Throttle {
     /// another, so none starves.
     pub fn spend(&mut self, now: Time, bytes: usize) -> Time {
         self.bytes += bytes;
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / self.bytes_a_second);
+        let rate = if self.has_backlog { LEAST_BYTES_A_SECOND } else { self.bytes_a_second };
+        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
         now + (self.paid_at - now).saturating_sub(CREDIT)
     }
 
     /// Notes how long a client's request or a sync of the log has taken.
     pub fn note_wait(&mut self, wait: Duration) {
         self.longest_wait = self.longest_wait.max(wait);
+    }
+
+    /// Notes how long the requests of this turn have waited for the machine's thread.
+    pub fn note_queue(&mut self, delay: Duration) {
+        self.has_backlog = delay >= BACKLOG;
     }
 
     /// Adjusts the rate. `is_storing` says that the disk still has much to write.
@@ -128,6 +141,14 @@ mod tests {
     fn waits_that_copying_does_not_cause_do_not_slow_it() {
         assert!(settled_rate(|_| 0.0) > 990.0);
         assert!(settled_rate(|_| 10.0) > 850.0);
+    }
+
+    #[test]
+    fn a_backlog_slows_a_copy_at_once_whatever_rate_it_has_reached() {
+        let mut throttle = Throttle { bytes_a_second: 1e9, ..Throttle::default() };
+        assert_eq!(throttle.spend(Time::ZERO, 1 << 20), Time::ZERO);
+        throttle.note_queue(Duration::from_millis(20));
+        assert!(throttle.spend(Time::ZERO, 1 << 20) > Time::ZERO + Duration::from_millis(20));
     }
 
     #[test]

@@ -31,7 +31,8 @@ use rightlink_wire::{Address, FailureKind, Outcome, Response};
 
 pub use self::choice::Choice;
 use self::choice::Rate;
-use self::follower_reads::OffloadRequest;
+pub use self::follower_reads::SharedRead;
+use self::follower_reads::{LoadReport, Trials};
 use self::pipeline::Pipeline;
 use self::reach::Reach;
 pub use self::transfer::Transfer;
@@ -134,7 +135,8 @@ struct Machine {
     shunned_until: Time,
     patience: Duration,
     demand: Demand,
-    offload: OffloadRequest,
+    offload: LoadReport,
+    trials: Trials,
     transfer: Transfer,
     pipeline: Pipeline,
     /// It serves requests that name no group, and teaches no routes.
@@ -253,7 +255,8 @@ impl Connections {
                 shunned_until: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
-                offload: OffloadRequest::default(),
+                offload: LoadReport::default(),
+                trials: Trials::default(),
                 transfer: Transfer::default(),
                 pipeline: Pipeline::default(),
                 is_proxy: false,
@@ -499,6 +502,7 @@ impl Connections {
         machine.state = State::Closed { redial_at: now + pause };
         machine.transfer.break_off();
         machine.pipeline = Pipeline::default();
+        machine.trials.require(now);
         machine.failures = machine.failures.saturating_add(1);
         std::mem::take(&mut machine.awaited)
     }
@@ -590,12 +594,16 @@ impl Connections {
     /// Avoids a machine that answers but is of little use, because it only refuses or because it is slow.
     pub fn shun(&mut self, now: Time, peer: Peer, is_on_probation: bool) {
         self.machine_mut(peer).shunned_until = now + if is_on_probation { SHUN_ON_PROBATION } else { SHUN };
+        self.machine_mut(peer).trials.suspend(now);
     }
 
     /// Stops avoiding a machine whose probation has ended, unless it has lately said that it may be cut off.
     pub fn pardon(&mut self, peer: Peer) {
         let machine = self.machine_mut(peer);
-        machine.shunned_until = machine.shunned_until.min(machine.cut_off_until);
+        if machine.shunned_until > machine.cut_off_until {
+            machine.shunned_until = machine.cut_off_until;
+            machine.trials.resume();
+        }
     }
 
     pub fn forget(&mut self, peer: Peer, request: u64) {
@@ -636,6 +644,7 @@ impl Connections {
                 let check_at = if machine.is_proxy { now + PROXY_GRACE } else { next_check(quiet_since) };
                 self.set_state(peer, State::Silent { quiet_since, check_at, pong_due: None });
                 self.machine_mut(peer).checks = 0;
+                self.machine_mut(peer).trials.require(now);
                 self.machine_mut(peer).bypassed_from = Time::NEVER;
                 Lapse::Silent(peer)
             }

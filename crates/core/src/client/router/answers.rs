@@ -37,6 +37,9 @@ impl<T> Router<T> {
             }
             return;
         }
+        if self.connections.handle_trial(now, peer, &response) {
+            return;
+        }
         let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
         let was_quiet = now - self.connections.heard_at(peer) > QUIET;
         let served = !matches!(response.outcome, Outcome::Failed(_));
@@ -56,7 +59,7 @@ impl<T> Router<T> {
             self.clocks.hear(now, Reading { stamp, run: response.run }, request);
         }
         if served {
-            self.connections.note_offload(now, peer, response.offload_percent);
+            self.connections.note_offload(now, peer, &response);
         }
         if let Some(route) = &response.route {
             self.learn(now, connection, route);

@@ -9,7 +9,7 @@ use super::Router;
 use super::rollbacks::{first_row_of, to_present};
 use crate::Time;
 use crate::client::agenda::{Event, Slot};
-use crate::client::connections::{Choice, Peer};
+use crate::client::connections::{Choice, Peer, SharedRead};
 use crate::client::flow::Feedback;
 use crate::client::operation::{Attempt, Charge, Operation, Purpose, Step};
 use crate::client::routes::Members;
@@ -84,7 +84,8 @@ impl<T> Router<T> {
             return self.send(now, slot, peer, Some((group, members.leader)), false);
         }
         if let Some((group, members)) = route.filter(|_| operation.is_fresh_read()) {
-            match self.connections.follower_for_read(now, self.last_request, members, &mut self.effects) {
+            let read = SharedRead { op: &operation.op, group, members };
+            match self.connections.follower_for_read(now, &mut self.last_request, read, &mut self.effects) {
                 Choice::Ask(peer) => return self.send(now, slot, peer, Some((group, members.leader)), true),
                 Choice::Await(peer) => {
                     return self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer)));

@@ -252,6 +252,31 @@ fn a_follower_gets_no_reads_while_its_leader_is_gone() {
     assert_eq!(follower_reads_of(1, &mut world), 0);
 }
 
+/// A machine that has started greets its clients while it replays its log.
+#[test]
+fn no_read_waits_for_a_follower_that_has_returned_until_that_has_served_a_trial() {
+    let mut world = World::warm(3);
+    let burst = |world: &mut World| {
+        world.sent.clear();
+        let tags = (0..QUEUE).map(|_| world.submit(get("a"))).collect();
+        (slowest_ms(world, tags), world.sent.iter().filter(|sent| sent.to == 1).count())
+    };
+    let shares_reads = |world: &mut World| (0..3).map(|_| burst(world).1).last() > Some(QUEUE / 10);
+    assert!(shares_reads(&mut world));
+    for mood in [Mood::Serves(500), Mood::Fails(Busy, 1)] {
+        world.kill(1);
+        world.moods[1] = mood;
+        for _ in 0..20 {
+            let (slowest, sent) = burst(&mut world);
+            assert!(slowest < 10 && sent <= 1, "{slowest} ms, with {sent} sent to it");
+            world.pass(10);
+        }
+        world.moods[1] = Mood::Serves(1);
+        world.pass(1000);
+        assert!(shares_reads(&mut world));
+    }
+}
+
 #[test]
 fn a_follower_gets_reads_again_once_it_has_answered_without_being_on_probation() {
     let mut world = World::warm(3);

@@ -315,8 +315,8 @@ impl World {
         let mut response = Response::plain(request.id, outcome);
         response.on_probation = self.on_probation == Some(machine);
         response.stamp = self.stamps.then_some(Stamp(clock));
-        if failure.is_none() && self.proxies.is_empty() && (machine != self.leader || request.group.is_none())
-        {
+        let knows_way = request.group.is_some() && (machine == self.leader || request.any_replica);
+        if failure.is_none() && self.proxies.is_empty() && !knows_way {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {
                 fences: Fences::all(),

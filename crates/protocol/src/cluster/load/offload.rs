@@ -5,8 +5,10 @@
 //! should, and the machine steers that figure by how busy its threads are. It is only a hint: a follower's answer is as
 //! current as the leader's (Rule 7).
 
-use crate::Limits;
+use std::time::Duration;
+
 use crate::message::load::{MachineLoad, MoveProposal};
+use crate::{Limits, Time};
 
 /// A machine that is working for more than this share of the time asks more clients to go.
 const SATURATED: f32 = 0.85;
@@ -19,6 +21,8 @@ const FALL: u8 = 2;
 /// The first rise waits for this many readings, which is about a second. That gives the balancer the time to spread a
 /// sudden load over more leaders. Scanners that dialed followers meanwhile would add their handshakes to the overload.
 const GRACE_READINGS: u8 = 4;
+/// A read that a follower has passed to its leader is answered within this time, unless more follow it.
+const LAG_SHOWS: Duration = Duration::from_millis(200);
 
 /// The percentage of its clients that this machine asks to read from followers.
 #[derive(Default)]
@@ -26,6 +30,7 @@ pub struct Offload {
     percent: u8,
     /// How many readings in a row have called for a rise.
     saturated_for: u8,
+    lags_until: Time,
 }
 
 impl Offload {
@@ -33,12 +38,27 @@ impl Offload {
         self.percent
     }
 
+    /// Notes that one of this machine's followers has been too slow, or too far behind, to serve a read.
+    pub fn note_lag(&mut self, now: Time) {
+        self.lags_until = now + LAG_SHOWS;
+    }
+
+    /// Whether that has just happened.
+    pub fn lags(&self, now: Time) -> bool {
+        now < self.lags_until
+    }
+
     /// Takes note of an edge that this machine is about to be given. One that fills its giver by itself would fill this machine too,
     /// and a second without the followers' help leaves a backlog that takes ten to work off.
     pub fn expect_edge(&mut self, bid: &MoveProposal, limits: &Limits) {
         if bid.giver.burden.busy > SATURATED && is_indivisible(bid.rate, bid.giver.burden, limits) {
-            self.percent = 100;
+            self.expect_overload();
         }
+    }
+
+    /// Asks all clients to go, until the readings show that fewer need to.
+    pub fn expect_overload(&mut self) {
+        self.percent = 100;
     }
 
     /// Takes note of the `rate` of one of this machine's spots. There is no waiting for the balancer if it could not help.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use crate::base::condition::Condition;
 use crate::base::planted::planted;
 use crate::cluster::lateness::CALM_SLACK;
+use crate::consensus::NEAR;
 use crate::env::Env;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
 use crate::replica::Core;
@@ -126,7 +127,9 @@ fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a Rep
     // Compared with the end of the log, every follower of a leader with a slow network would seem far behind.
     let is_near = consensus.is_near(member, consensus.committed());
     let standing = core.mates.live(member, env).filter(|standing| standing.ability == RejoinPhase::Proven)?;
-    (is_near && consensus.membership().voters.contains(&member)).then_some(standing)
+    // One that has just fetched a long log would serve nothing until it had applied that.
+    let has_applied = standing.applied.index.0 + NEAR >= standing.committed.0;
+    (is_near && has_applied && consensus.membership().voters.contains(&member)).then_some(standing)
 }
 
 /// Whether `member` may be given the lead although this machine could keep it: it is fit, and clients would hardly notice.

@@ -66,6 +66,10 @@ impl<T> ReadQueue<T> {
         self.begun.iter().map(|(round, note, _)| (*round, note))
     }
 
+    pub fn rounds_mut(&mut self) -> impl Iterator<Item = (Round, &mut T)> {
+        self.begun.iter_mut().map(|(round, note, _)| (*round, note))
+    }
+
     pub fn note_of(&mut self, round: Round) -> Option<&mut T> {
         self.begun.iter_mut().find(|(begun, ..)| *begun == round).map(|(_, note, _)| note)
     }
