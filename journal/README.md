@@ -68,6 +68,7 @@ that the work began from.
 | [repair](repair.md), [drain](drain.md), [planner](planner.md) | Replacing, adding and removing machines |
 | [resumable-repair](resumable-repair.md) | Copying a group in passes from two replicas, at a rate that follows latency |
 | [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
+| [grey-failures](grey-failures.md) | Links are judged by what TCP resends, and probation ends with an exam |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [merges](merges.md) | Merging after a recovery by revisions and cutoffs, and leaving doubts to the operator |
 | [merges-beside-other-features](merges-beside-other-features.md) | What an independent test of merges, holds and revisions broke, and what held |
@@ -115,6 +116,7 @@ that the work began from.
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside what the hardware allows |
 | [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md) | The large runs on separate machines, and where their time went |
+| [returns](returns.md) | Why a machine's return cost more than its death |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
 | [scouts](scouts.md) | Why a kill near the peak cost more than a freeze, and what a client forwards meanwhile |
@@ -429,7 +431,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [503](bug-503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
 | [504](bug-504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | open |
 | [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | fixed |
-| [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | open |
+| [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | fixed |
 | [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
 | [554](bug-554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |
 | [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |

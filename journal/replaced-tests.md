@@ -1128,3 +1128,8 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 ## Forecasts that lapse
 
 `a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room` used up its party's room with requests that were never answered. Those no longer hold any ([bug 543](bug-543-waiting-scans-hold-up-a-connection.md)), so it now does that with replies that are not read. Its assertion is the same.
+
+## Returns and grey failures
+
+`known_544_*` is now an ordinary test, with the same faults and assertion.
+The machines of the client's unit tests now answer a read with `any_replica` as real followers do, without a route. They used to forward it, which a client would take for a [failed trial](returns.md).

@@ -48,5 +48,7 @@ fn describe(symptom: Symptom) -> &'static str {
         Symptom::HungDisk => "its disk has hung",
         Symptom::FailingReads => "its disk fails most reads",
         Symptom::FullDisk => "its disk is full",
+        Symptom::LosesPackets => "its network loses packets",
+        Symptom::ThinLink => "its network link carries much less than the others'",
     }
 }

@@ -28,4 +28,8 @@ pub enum Symptom {
     HungDisk,
     FailingReads,
     FullDisk,
+    /// Its links to several peers lose packets, and theirs to others do not. This and the next need format 10.
+    LosesPackets,
+    /// Its link carries much less than its peers' do.
+    ThinLink,
 }

@@ -233,7 +233,7 @@ impl Recovery {
                 LogRecord::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
-                LogRecord::Roster(_) => {}
+                LogRecord::Roster(_) | LogRecord::Nothing => {}
                 LogRecord::Audit(entry) => self.audit.insert(*entry),
                 LogRecord::TrailLost(is_lost) => self.audit.has_lost_entries = is_lost,
                 LogRecord::Receipts(held) => self.receipts = held,

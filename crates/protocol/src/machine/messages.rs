@@ -12,6 +12,7 @@ use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::base::run::Issuer;
 use crate::cluster::gossip::Gossiper;
+use crate::cluster::health::Health;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::witness::Witness;
@@ -250,6 +251,7 @@ impl Machine {
             }
             Message::Ping => env.peers.send_by(from, Message::Here, env.now + PONG_DEFERRAL),
             Message::Here => {}
+            Message::Ballast(ballast) => Health::handle_ballast(*ballast, env),
             Message::Survey(message) => {
                 env.wants_tick = true;
                 self.survey.handle(from, message, &self.replicas.current_states(env), env)

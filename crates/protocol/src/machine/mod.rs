@@ -59,7 +59,7 @@ use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::Recovery;
 use crate::cluster::audit::{Gate, Spread};
 use crate::cluster::gossip::Gossiper;
-use crate::cluster::health::DiskProgress;
+use crate::cluster::health::{DiskProgress, Health};
 use crate::cluster::identity::alarms::Alarms;
 use crate::cluster::identity::elector::Elector;
 use crate::cluster::identity::roster_check::RosterCheck;
@@ -70,6 +70,7 @@ use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
 use crate::cluster::load::planner::Planner;
 use crate::env::{self, Env};
+use crate::message::heartbeat::Segments;
 use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
 use crate::persist::Cache;
@@ -337,6 +338,7 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
+        self.env.load.throttle.note_queue(queue.delay);
         self.env.load.gauge.handle_queue(queue, self.env.now, &self.env.limits);
     }
 
@@ -362,6 +364,14 @@ impl Machine {
     /// which it waited for a processor. A machine that is never told is taken never to wait.
     pub fn handle_cpu_use(&mut self, running: f32, waiting: f32) {
         self.env.health.handle_cpu_use(running, waiting);
+    }
+
+    /// The driver's count, about twice a second, of the segments that it has `sent` to `peer` since the last, and of those that were
+    /// `lost`. A machine that is never told finds no link lossy.
+    pub fn handle_segments(&mut self, peer: MachineId, sent: u32, lost: u32) {
+        if self.env.format() >= crate::Format::V10 {
+            self.env.health.handle_segments(peer, Segments { sent, lost });
+        }
     }
 
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
@@ -501,6 +511,7 @@ impl Machine {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
         }
+        Health::examine(env);
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.purges.tick(&mut self.replicas, env);
@@ -564,6 +575,7 @@ impl Machine {
         self.clock_inquiries.poll(&mut self.env);
         self.inspections.poll(&mut self.env);
         self.large_envelopes.poll(&mut self.env);
+        Health::poll(&mut self.env);
         let env = &mut self.env;
         let ask_at = env.leader_cache.poll(env.now, &env.roster, &mut env.peers);
         env.wake_at(ask_at);

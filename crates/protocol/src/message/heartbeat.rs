@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,7 @@ use crate::base::dated::TimeOfDay;
 use crate::base::extension::extension;
 use crate::base::identity::history::Prefix;
 use crate::base::identity::incarnation::IncarnationDigest;
-use crate::base::ids::{Index, Term};
+use crate::base::ids::{Index, MachineId, Term};
 use crate::message::load::MachineLoad;
 
 /// One replica's line in its machine's pulse.
@@ -104,7 +105,27 @@ extension! {
         60 => pub session_bytes: usize,
         /// The sender is [quiescent](crate::machine::beat), and so is content with fewer heartbeats.
         61 => pub is_quiescent: bool,
+        /// What the sender's end of their link has lately sent and lost. This and the next need format 10.
+        62 => pub segments: Segments,
+        /// Their link loses packets, and the sender's others do not.
+        63 => pub finds_you_lossy: bool,
     }
+}
+
+/// Bytes that travel only to be timed. See [`crate::cluster::health`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ballast {
+    pub number: u64,
+    /// The machines that it has yet to reach, each with the size that it has on its way there. The last one sent it.
+    pub way: Vec<(MachineId, usize)>,
+    pub padding: Bytes,
+}
+
+/// How many segments one end of a link has sent since its last report, and how many of those it had to send again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segments {
+    pub sent: u32,
+    pub lost: u32,
 }
 
 /// What a machine has measured of itself.

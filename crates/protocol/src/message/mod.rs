@@ -148,6 +148,8 @@ pub(crate) enum Message {
         asked_at: u64,
         answered_at: u64,
     },
+    /// It needs format 10.
+    Ballast(Box<heartbeat::Ballast>),
 }
 
 impl Envelope {

@@ -100,6 +100,8 @@ pub enum LogRecord<'a> {
     Audit(Box<AuditEntry>),
     /// Whether the disk lacks entries of the audit trail that it may have had. It needs format 10.
     TrailLost(bool),
+    /// It is written only to time a sync, and needs format 10.
+    Nothing,
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.

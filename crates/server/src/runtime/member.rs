@@ -359,6 +359,7 @@ impl Member {
             let unused = self.node.memory.exchange_unused(self.shard, self.machine.unused_cache_bytes());
             self.machine.handle_unused_cache_elsewhere(unused);
         }
+        self.peers.count_segments(now, |peer, sent, lost| self.machine.handle_segments(peer, sent, lost));
         self.machine.handle_latency(self.readings.take_slowest());
         if self.machine.poll_messages(self.time(now), &mut self.effects) {
             self.carry_out_effects(now, clients)?;

@@ -18,6 +18,8 @@ enum Ailment {
     Disk(DiskHealth),
     Deaf,
     Mute,
+    Lossy,
+    ThinLink,
     /// It cannot reach one other machine, and the rest reach both.
     Bridged,
     /// After a power cut of all machines it stays off, and the operator vouches for the others.
@@ -26,7 +28,7 @@ enum Ailment {
     AllFull,
 }
 
-const AILMENTS: [Ailment; 13] = [
+const AILMENTS: [Ailment; 15] = [
     Ailment::Dead(Crash::Kill),
     Ailment::Dead(Crash::PowerCut),
     Ailment::Paused,
@@ -36,6 +38,8 @@ const AILMENTS: [Ailment; 13] = [
     Ailment::Disk(DiskHealth::Full),
     Ailment::Deaf,
     Ailment::Mute,
+    Ailment::Lossy,
+    Ailment::ThinLink,
     Ailment::Bridged,
     Ailment::Bridged,
     Ailment::NeverReturns,
@@ -72,6 +76,8 @@ fn afflict(victim: MachineId, ailment: Ailment, world: &mut World, rng: &mut Rng
         Ailment::Disk(health) => vec![Fault::Disk(victim, health)],
         Ailment::Deaf => vec![Fault::CutOneWay(rest, alone)],
         Ailment::Mute => vec![Fault::CutOneWay(alone, rest)],
+        Ailment::Lossy => vec![Fault::Lossy(victim, 0.03)],
+        Ailment::ThinLink => vec![Fault::ThinLink(victim, Some(1 << 20))],
         Ailment::Bridged => vec![Fault::Cut(alone, vec![pick(&rest, rng)])],
         Ailment::NeverReturns => {
             let cuts = all.iter().map(|&machine| Fault::Crash(machine, Crash::PowerCut));

@@ -33,6 +33,7 @@ pub enum Mischief {
     Ambush,
     Twin,
     MissingMount,
+    GreyLink,
 }
 
 pub struct Nemesis {
@@ -187,6 +188,13 @@ impl Nemesis {
             }
             Mischief::Partition => self.partition(victim, world)?,
             Mischief::Weather => world.inject(Fault::Weather(self.weather()))?,
+            Mischief::GreyLink if self.rng.bool() => {
+                self.later(Fault::ThinLink(victim, None), world);
+                world.inject(Fault::ThinLink(victim, Some(pick(&[1 << 18, 1 << 20], &mut self.rng))))?
+            }
+            Mischief::GreyLink => {
+                world.inject(Fault::Lossy(victim, pick(&[0.0, 0.01, 0.1], &mut self.rng)))?
+            }
             Mischief::CloseLink => {
                 world.inject(Fault::CloseLink(pick(&world.machines(), &mut self.rng), victim))?
             }

@@ -102,7 +102,7 @@ impl Plan {
         };
         let share = pick(&[0.15, 0.3, 0.6], rng);
         let mut mischief: EnumSet<Mischief> =
-            MIX_UPS.complement().iter().filter(|_| rng.f64() < share).collect();
+            (MIX_UPS | Mischief::GreyLink).complement().iter().filter(|_| rng.f64() < share).collect();
         if theme == BeyondPromise {
             mischief |= Mischief::LoseDisk;
         }
@@ -112,6 +112,8 @@ impl Plan {
         // These have a generator of their own, so that they leave the rest of the plan as it is.
         let mut own_rng = Rng::with_seed(!setup.seed);
         mischief.extend(MIX_UPS.iter().filter(|_| own_rng.f64() < share));
+        mischief
+            .extend((Rng::with_seed(setup.seed.rotate_left(32)).f64() < share).then_some(Mischief::GreyLink));
         setup.costs = (own_rng.u8(..6) == 0).then(|| draw_costs(machines, &mut own_rng));
         setup.limits.electors_polled_by_each *= own_rng.usize(..2);
         if own_rng.u8(..3) == 0 {

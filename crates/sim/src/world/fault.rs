@@ -40,6 +40,10 @@ pub enum Fault {
     Delay(MachineId, Duration),
     /// Whatever the first party sends to the second takes so much longer from now on. Healing does not shorten the way.
     Distance(Party, Party, Duration),
+    /// This share of the packets to and from the machine is lost, and TCP sends them again.
+    Lossy(MachineId, f64),
+    /// The machine can send only so many bytes a second.
+    ThinLink(MachineId, Option<u32>),
     /// The first machine's connection to the second closes, though both are well.
     CloseLink(MachineId, MachineId),
 
@@ -156,6 +160,9 @@ impl World {
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::Distance(from, to, delay) => _ = self.network.distances.insert((from, to), delay),
             Fault::Delay(machine, delay) => _ = self.network.delays.insert(Party::Machine(machine), delay),
+            Fault::Lossy(machine, share) => _ = self.network.lossy.insert(machine, share),
+            Fault::ThinLink(machine, Some(rate)) => _ = self.network.thin.insert(machine, (rate, self.now)),
+            Fault::ThinLink(machine, None) => _ = self.network.thin.remove(&machine),
             Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
@@ -196,6 +203,8 @@ impl World {
         self.ambushes.clear();
         self.network.cuts.clear();
         self.network.delays.clear();
+        self.network.lossy.clear();
+        self.network.thin.clear();
         self.network.weather = Weather::default();
         for machine in self.machines() {
             self.set_disk_health(machine, DiskHealth::Sound);

@@ -355,6 +355,15 @@ impl World {
         }
     }
 
+    /// Tells every machine what its links have sent and lost.
+    pub(super) fn tell_segments(&mut self) {
+        for ((id, peer), (sent, lost)) in std::mem::take(&mut self.network.segments) {
+            if let Some(process) = &mut self.host(id).process {
+                process.machine.handle_segments(peer, sent, lost);
+            }
+        }
+    }
+
     /// Says how busy a machine's thread has been. Without a cost model, only the caller can.
     pub fn tell_busy(&mut self, id: MachineId, share: f32) {
         if let Some(process) = &mut self.host(id).process {
@@ -507,6 +516,8 @@ impl World {
             "{from} sent an envelope of {} bytes",
             bytes.len()
         );
+        let delay =
+            delay + self.network.strain(from, Party::Machine(to), bytes.len(), self.now, &mut self.rng);
         if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| envelope.may_repeat()) {
             self.agenda.add(
                 self.now + delay + later,

@@ -291,6 +291,7 @@ impl World {
             Event::Recover(run) => self.drive_recovery(run)?,
             Event::Check => {
                 self.agenda.add(self.now + CHECK_EVERY, Event::Check);
+                self.tell_segments();
                 self.check_tree()?;
                 self.check_spread()?;
             }

@@ -10,6 +10,8 @@ use rightlink_sim::load::Load;
 use rightlink_sim::world::{ClientKind, ClientNo, Costs, Crash, DiskHealth, Fault, Party, Setup, World};
 use rightlink_wire::{Op, Write};
 
+use crate::sweep::sweep;
+
 const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 /// No request takes this long in a cluster that is well.
@@ -186,10 +188,9 @@ fn the_machines_that_write_are_not_blamed_when_all_disks_are_slow() -> Result<()
     Ok(())
 }
 
-/// Expected to fail (bug 544). The simulator has no shared disk, so each machine's wait for one is drawn anew every second.
+/// Bug 544. The simulator has no shared disk, so each machine's wait for one is drawn anew every second.
 #[test]
-#[should_panic(expected = "probations, though no disk is worse than another")]
-fn known_544_machines_that_share_a_saturated_disk_do_not_blame_each_other() {
+fn machines_that_share_a_saturated_disk_do_not_blame_each_other() {
     let mut world = World::new(Setup { machines: 9, ..Setup::default() });
     world.await_groups().unwrap();
     let (mut load, mut rng) = (Load::new(&mut world, 2), fastrand::Rng::with_seed(world.setup().seed));
@@ -202,6 +203,98 @@ fn known_544_machines_that_share_a_saturated_disk_do_not_blame_each_other() {
     let of = |machine| world.machine(machine).unwrap().status().counters.probations;
     let probations: u64 = world.machines().into_iter().map(of).sum();
     assert!(probations == 0, "{probations} probations, though no disk is worse than another");
+}
+
+#[test]
+fn a_disk_that_stands_out_even_from_slow_ones_loses_its_leads() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup { sync_time: 20 * MILLISECOND, ..Setup::default() })?;
+    let slow = depot.leader();
+    depot.world.inject(Fault::Disk(slow, DiskHealth::Slow(20)))?;
+    depot.work(10 * SECOND)?;
+    assert!(!depot.leads_anything(slow));
+    Ok(())
+}
+
+/// Returns a cluster whose busiest machine has had this fault for ten seconds, and has lost its leads. The load has then ended, and
+/// with it all that would show the fault.
+fn after_grey_failure(
+    (seed, machines): (u64, u32),
+    fault: fn(MachineId) -> Fault,
+) -> Result<(World, MachineId), Violation> {
+    let mut world = World::new(Setup { seed, machines, ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 1000, 2 * SECOND)?;
+    let victim = busiest_leader(&world);
+    world.inject(fault(victim))?;
+    assert_eq!(load.offer(&mut world, 1000, 10 * SECOND)?.failed, 0);
+    assert!(!world.machine(victim).unwrap().leads_any_group(), "{:?} moved no lead", fault(victim));
+    Ok((world, victim))
+}
+
+/// The victim must stay on probation for the `symptom` while its fault lasts, and only so long. Nobody else may be blamed.
+fn stays_on_probation(mut world: World, victim: MachineId, symptom: Symptom) -> Result<(), Violation> {
+    let status = |world: &World, id| world.machine(id).unwrap().status();
+    assert!(!world.run_until(40 * SECOND, |world| !world.machine(victim).unwrap().is_on_probation())?);
+    assert_eq!(status(&world, victim).probation.map(|(symptom, _)| symptom), Some(symptom));
+    world.heal();
+    assert!(world.run_until(90 * SECOND, |world| world.machine(victim).unwrap().leads_any_group())?);
+    assert_eq!(world.machines().into_iter().map(|id| status(&world, id).counters.probations).sum::<u64>(), 1);
+    world.check_history()
+}
+
+#[test]
+fn a_machine_that_loses_one_packet_in_a_hundred_leads_nothing_until_that_ends() {
+    sweep(0..6, |seed| {
+        let (world, victim) =
+            after_grey_failure((seed, [3, 9][seed as usize % 2]), |id| Fault::Lossy(id, 0.01))?;
+        stays_on_probation(world, victim, Symptom::LosesPackets)
+    })
+}
+
+#[test]
+fn a_thin_link_or_a_slow_disk_does_not_get_the_leads_back_by_being_idle() -> Result<(), Violation> {
+    let (world, victim) = after_grey_failure((0, 3), |id| Fault::ThinLink(id, Some(150_000)))?;
+    stays_on_probation(world, victim, Symptom::ThinLink)?;
+    let (world, victim) = after_grey_failure((0, 3), |id| Fault::Disk(id, DiskHealth::Slow(100)))?;
+    stays_on_probation(world, victim, Symptom::SlowDisk)
+}
+
+#[test]
+fn loss_that_all_machines_share_accuses_nobody() {
+    sweep(0..8, |seed| {
+        let mut world = World::new(Setup { seed, machines: [3, 9][seed as usize % 2], ..Setup::default() });
+        world.await_groups()?;
+        let mut load = Load::new(&mut world, 8);
+        for machine in world.machines() {
+            world.inject(Fault::Lossy(machine, [0.005, 0.015][seed as usize / 2 % 2]))?;
+        }
+        load.offer(&mut world, 1000, 15 * SECOND)?;
+        assert!(
+            world
+                .machines()
+                .into_iter()
+                .all(|id| world.machine(id).unwrap().status().counters.probations == 0)
+        );
+        Ok(())
+    })
+}
+
+#[test]
+fn links_that_are_all_thin_keep_nobody_on_probation() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup::default())?;
+    let paused = depot.leader();
+    for machine in depot.world.machines() {
+        depot.world.inject(Fault::ThinLink(machine, Some(1 << 20)))?;
+    }
+    depot.world.inject(Fault::Pause(paused))?;
+    depot.work(SECOND)?;
+    depot.world.inject(Fault::Resume(paused))?;
+    depot.work(SECOND)?;
+    assert!(depot.status(paused).probation.is_some());
+    depot.work(13 * SECOND)?;
+    assert_eq!(depot.leader(), paused);
+    Ok(())
 }
 
 #[test]

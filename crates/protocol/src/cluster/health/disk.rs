@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::judge::latency_limit;
 use crate::Time;
 use crate::base::condition::Symptom;
 use crate::env::Env;
@@ -14,6 +15,10 @@ const STALLED_LOG: Duration = Duration::from_millis(500);
 const HUNG: Duration = Duration::from_secs(5);
 /// The same for a write to the page store, which may hold a whole checkpoint.
 const HUNG_STORE: Duration = Duration::from_secs(30);
+/// A peer's disk counts as slow from this delay on. A disk that is no slower than three times this is never accused.
+const SLOW_COMPANY: Duration = Duration::from_millis(7);
+/// The span of [`Company`]'s averages, and for how long one must stand out.
+const AVERAGED: Duration = Duration::from_secs(5);
 
 /// How far the disk has got with each kind of work.
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,6 +54,37 @@ impl DiskProgress {
             is_behind,
             fails_reads: env.storage.pages.fails_reads(),
         }
+    }
+}
+
+/// Tells a disk that is slow from disks that all are, as when they share a device.
+///
+/// Then each is by turns much slower than the others, for longer than a judge needs. So while two of its peers' disks are slow too,
+/// a machine admits a delay of its own only once its average has stood out from theirs for seconds.
+#[derive(Default)]
+pub struct Company {
+    ticked_at: Time,
+    /// Moving averages, of this machine's delay and of the second longest of its peers'.
+    own: Duration,
+    others: Duration,
+    stands_out_since: Option<Time>,
+    is_excused: bool,
+}
+
+impl Company {
+    pub fn tick(&mut self, now: Time, own: Duration, others: Duration) {
+        let weight = (now - std::mem::replace(&mut self.ticked_at, now)).div_duration_f32(AVERAGED).min(1.0);
+        let averaged =
+            |average: Duration, latest: Duration| average.mul_f32(1.0 - weight) + latest.mul_f32(weight);
+        (self.own, self.others) = (averaged(self.own, own), averaged(self.others, others));
+        let stands_out = self.own > latency_limit(self.others, 1.0);
+        self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));
+        self.is_excused = others.max(self.others) >= SLOW_COMPANY
+            && self.stands_out_since.is_none_or(|since| now - since < AVERAGED);
+    }
+
+    pub fn excuses(&self) -> bool {
+        self.is_excused
     }
 }
 

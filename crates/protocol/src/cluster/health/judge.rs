@@ -101,6 +101,7 @@ struct Peer {
     /// For how long it has lately been an outlier.
     evidence: Duration,
     accuses_me: bool,
+    finds_me_lossy: bool,
 }
 
 impl Peer {
@@ -111,7 +112,7 @@ impl Peer {
 }
 
 /// Returns the latency beyond which a peer is an outlier.
-fn latency_limit(usual_latency: Duration, usual_slowdown: f32) -> Duration {
+pub fn latency_limit(usual_latency: Duration, usual_slowdown: f32) -> Duration {
     LATENCY_FACTOR * usual_latency + MARGIN_PER_SLOWDOWN.mul_f32(usual_slowdown).max(LEAST_MARGIN)
 }
 
@@ -139,7 +140,7 @@ impl Judge {
     /// Takes in what a heartbeat from `from` carried.
     pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
-        peer.report = vitals.report;
+        (peer.report, peer.finds_me_lossy) = (vitals.report, vitals.ext.finds_you_lossy);
         // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
         let sent_at = Time::from_micros(vitals.sent_at);
         if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
@@ -174,6 +175,23 @@ impl Judge {
         let judges = self.peers.iter().filter(|&(&id, _)| detector.is_alive(now, id));
         let accusers = judges.clone().filter(|(_, peer)| peer.accuses_me).count();
         accusers >= FEWEST_ACCUSERS && 2 * accusers > judges.count()
+    }
+
+    /// Returns whether two peers have found that their links to this machine lose packets, and their others do not.
+    pub fn is_found_lossy(&self, now: Time, detector: &Peers) -> bool {
+        let accusers =
+            self.peers.iter().filter(|&(&id, peer)| peer.finds_me_lossy && detector.is_alive(now, id));
+        accusers.count() >= FEWEST_ACCUSERS
+    }
+
+    pub fn knows(&self, peer: MachineId) -> bool {
+        self.peers.contains_key(&peer)
+    }
+
+    /// The peers that are alive, each with how long work would wait for its disk.
+    pub fn disk_delays(&self, now: Time, detector: &Peers) -> impl Iterator<Item = (MachineId, Duration)> {
+        let alive = self.peers.iter().filter(move |&(&id, _)| detector.is_alive(now, id));
+        alive.map(|(&id, peer)| (id, peer.report.expected_disk_delay))
     }
 
     /// Whether any peer has lately been an outlier.

@@ -8,30 +8,42 @@
 //! |---|---|
 //! | [`disk`] | measures how long work waits for this machine's disk, and notices when the disk has failed |
 //! | [`judge`] | times each peer, accuses one that stands out from the others, and counts the accusations against this machine |
+//! | [`loss`] | finds the one peer whose link loses packets |
 //! | [`probation`] | keeps it from leading for a while after each conviction |
+//! | [`exam`] | tries its link and its disk before that ends |
 //!
 //! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
 //! replaced. No answer to a client depends on it.
 
 mod clock_rate;
 mod disk;
+mod exam;
 mod judge;
+mod loss;
 mod probation;
 
 use std::time::Duration;
 
-use self::disk::DiskMonitor;
 pub use self::disk::DiskProgress;
+use self::disk::{Company, DiskMonitor};
+use self::exam::Exam;
 use self::judge::Judge;
+use self::loss::Losses;
 use self::probation::Probation;
 use crate::base::condition::{Condition, Symptom};
 use crate::cluster::peers::Peers;
-use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
+use crate::env::Env;
+use crate::message::Message;
+use crate::message::heartbeat::{Ballast, CpuUse, MachineHeartbeat, Segments, SelfReport};
 use crate::storage::WatermarkPlace;
-use crate::{MachineId, Time};
+use crate::{Format, MachineId, Time};
 
 /// The least that its own disk must delay a slow machine to be named as the cause.
 const NOTABLE_DELAY: Duration = Duration::from_millis(20);
+/// What was found of a link is forgotten when its peer has been silent for this long. A lossy one stalls for less.
+const LINK_FORGOTTEN: Duration = Duration::from_secs(2);
+/// The exam begins and ends so long before the end of a term.
+const EXAM: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
 
 /// What this machine knows of its own state and of its peers' latency.
 #[derive(Default)]
@@ -48,9 +60,12 @@ pub struct Health {
     /// The machine is about to be stopped.
     pub stopping: bool,
     disk: DiskMonitor,
+    company: Company,
     cpu: CpuUse,
     judge: Judge,
+    losses: Losses,
     probation: Probation,
+    exam: Option<Exam>,
     /// What makes it slow, if its peers found it so at the last tick.
     slowness: Option<Symptom>,
 }
@@ -68,12 +83,58 @@ impl Health {
 
     /// Returns what the heartbeat that is being sent to `peer` should carry.
     pub fn vitals_for(&mut self, peer: MachineId, now: Time) -> MachineHeartbeat {
-        self.judge.vitals_for(peer, self.self_report(), now)
+        let mut vitals = self.judge.vitals_for(peer, self.self_report(), now);
+        (vitals.ext.segments, vitals.ext.finds_you_lossy) = self.losses.report_to(peer);
+        vitals
+    }
+
+    /// Takes in what this machine's end of the link to `peer` has sent and lost. It needs format 10.
+    pub fn handle_segments(&mut self, peer: MachineId, segments: Segments) {
+        self.losses.handle_own(peer, segments);
+    }
+
+    /// Passes ballast on, unless it has come back.
+    pub fn handle_ballast(ballast: Ballast, env: &mut Env) {
+        if !ballast.way.is_empty() {
+            exam::pass_on(ballast, env);
+        } else if let Some(mut exam) = env.health.exam.take() {
+            exam.handle_return(ballast.number, env);
+            env.health.exam = Some(exam);
+        }
+    }
+
+    /// Sends the pings that are due.
+    pub fn poll(env: &mut Env) {
+        let again_at = env.health.losses.poll(env.now, |peer| env.peers.send(peer, Message::Ping));
+        env.wake_at(again_at);
+    }
+
+    /// Holds the exam when the machine's term of probation is about to end. Call it at each tick.
+    pub fn examine(env: &mut Env) {
+        let remaining = env.health.probation(env.now).map(|(_, remaining)| remaining);
+        let exam = env.health.exam.take();
+        let Some(remaining) = remaining.filter(|&left| left <= EXAM.0 && env.format() >= Format::V10) else {
+            return;
+        };
+        let mut peers = Vec::from_iter(env.health.judge.disk_delays(env.now, &env.peers));
+        if remaining > EXAM.1 {
+            let exam =
+                exam.unwrap_or_else(|| Exam::begin(peers.iter().map(|&(peer, _)| peer).collect(), env));
+            exam.tick(env);
+            env.health.exam = Some(exam);
+        } else if let Some(exam) = exam {
+            peers.sort_by_key(|&(_, delay)| delay);
+            let usual_sync_time = peers.get(peers.len() / 2).map(|&(_, delay)| delay);
+            exam.verdict(usual_sync_time, env)
+                .into_iter()
+                .for_each(|symptom| env.health.probation.extend(symptom));
+        }
     }
 
     /// Takes in what a heartbeat from `peer` carried.
     pub fn handle_vitals(&mut self, peer: MachineId, vitals: MachineHeartbeat, now: Time) {
         self.judge.handle_vitals(peer, vitals, now);
+        self.losses.weigh(peer, vitals.ext.segments);
     }
 
     /// Forgets what was measured of an earlier process of `peer`. The time for which it was down is not held against it.
@@ -84,8 +145,18 @@ impl Health {
     /// Judges the peers and this machine afresh. Returns whether a term of probation has just begun.
     pub fn tick(&mut self, now: Time, disk: DiskProgress, detector: &Peers) -> bool {
         self.disk.tick(now, disk);
+        let delays = self.judge.disk_delays(now, detector).map(|(_, delay)| delay);
+        let [second_longest, _] = delays.fold([Duration::ZERO; 2], |[second, first], delay| {
+            [second.max(delay.min(first)), first.max(delay)]
+        });
+        self.company.tick(now, self.disk.expected_delay(), second_longest);
         self.judge.tick(now, self.self_report(), detector);
-        self.slowness = self.judge.is_convicted(now, detector).then(|| self.likeliest_cause());
+        self.losses
+            .tick(now, |peer| self.judge.knows(peer) && detector.silence_of(now, peer) < LINK_FORGOTTEN);
+        self.slowness = match self.judge.is_found_lossy(now, detector) {
+            true => Some(Symptom::LosesPackets),
+            false => self.judge.is_convicted(now, detector).then(|| self.likeliest_cause()),
+        };
         self.fault().or(self.slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
     }
 
@@ -116,7 +187,7 @@ impl Health {
 
     /// Whether neither this machine nor any of its peers needs to be watched closely.
     pub fn is_at_rest(&self, now: Time) -> bool {
-        self.is_prompt(now) && !self.judge.has_suspect()
+        self.is_prompt(now) && !self.judge.has_suspect() && !self.losses.has_doubt() && self.exam.is_none()
     }
 
     /// Whether the disk has stalled, or is the reason for which the peers find this machine slow.
@@ -151,9 +222,10 @@ impl Health {
 
     /// What only this machine can measure of itself.
     fn self_report(&self) -> SelfReport {
+        let admitted = |delay| if self.company.excuses() { Duration::ZERO } else { delay };
         SelfReport {
-            disk_delay: self.disk.delay(),
-            disk_stall: self.disk.stall(),
+            disk_delay: admitted(self.disk.delay()),
+            disk_stall: admitted(self.disk.stall()),
             expected_disk_delay: self.disk.expected_delay(),
             cpu: self.cpu,
         }

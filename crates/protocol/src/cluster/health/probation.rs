@@ -1,7 +1,7 @@
 //! This machine as the accused: it serves a term of probation after each conviction.
 //!
 //! A machine that has given up its leads has little to do, and may look well for that reason alone. So it stays out of
-//! the way for a while, and for longer each time that the trouble returns.
+//! the way for a while and until it passes an [exam](super::exam), and for longer each time that the trouble returns.
 
 use std::time::Duration;
 
@@ -46,6 +46,13 @@ impl Probation {
         let length = length.clamp(first, LONGEST_TERM);
         self.latest = Some(Term { symptom, length, ends_at: now + length });
         is_new
+    }
+
+    /// Adds a first term to the running one, which does not count as a relapse.
+    pub fn extend(&mut self, symptom: Symptom) {
+        if let Some(term) = &mut self.latest {
+            (term.symptom, term.ends_at) = (symptom, term.ends_at + FIRST_TERM);
+        }
     }
 
     /// The reason for the running term and what is left of it, if one is running.

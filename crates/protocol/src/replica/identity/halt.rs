@@ -11,6 +11,7 @@ use crate::base::identity::history::Prefix;
 use crate::env::Env;
 use crate::ops::identity::recover;
 use crate::recovery::{Doubtful, Listing};
+use crate::replica::reads::follower_reads::Guide;
 use crate::replica::snapshot::Intake;
 use crate::replica::{Core, Replica};
 use crate::roster::{RecoveryNumber, is_roster_group};
@@ -151,7 +152,7 @@ impl Replica {
             // Only then can it tell the operator how many records it has, or find that it has none.
             self.apply_whole_log(env);
         }
-        self.proxy.poll(None, &mut self.core, env);
+        self.proxy.poll(Guide::Nobody, &mut self.core, env);
         self.core.consensus.flush(&mut env.storage.log, |_, _| {});
         // What it applies from here on may never have been committed, so no copy must learn of it.
         self.core.state.nodes.take_news();

@@ -120,7 +120,7 @@ impl Replica {
     /// Returns `None` unless the whole log is on the disk, so that the rest of it can be applied at once.
     fn apply_committed(&mut self, env: &mut Env) -> Option<()> {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
-        apply::committed(usize::MAX, &mut self.core, None, &self.snapshots, env);
+        apply::committed(apply::Pace::AtOnce, &mut self.core, None, &self.snapshots, env);
         let consensus = &self.core.consensus;
         (consensus.is_synced() && consensus.applied().index == consensus.committed()).then_some(())
     }

@@ -17,6 +17,7 @@ use socket2::SockRef;
 
 use super::Me;
 use super::checksum::{self, Damaged};
+use super::segments::SegmentCounter;
 use crate::net::stream::{Input, Stream};
 
 /// TCP doubles its wait after each loss, so a connection that outlived a long partition would stay silent
@@ -89,6 +90,7 @@ pub struct Link {
     /// When our greeting was sent, if we dialled.
     pub greeted_at: Instant,
     pub last_used: Instant,
+    pub segments: SegmentCounter,
     said_goodbye: bool,
     heard_goodbye: bool,
     /// Absent if those numbers are taken, or the process may not open that many files.
@@ -138,6 +140,7 @@ impl Link {
             born: now,
             greeted_at: now,
             last_used: now,
+            segments: SegmentCounter::default(),
             said_goodbye: false,
             heard_goodbye: false,
             _high_number,

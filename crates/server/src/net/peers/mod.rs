@@ -5,6 +5,7 @@ mod checksum;
 mod dialler;
 mod link;
 mod peer;
+mod segments;
 #[cfg(test)]
 mod tests;
 
@@ -258,6 +259,16 @@ impl Peers {
             }
             is_behind(link).then_some(link.peer)
         })
+    }
+
+    /// Tells `count` what each link has sent and lost since the last sweep, if the next is due. Call it before [`Peers::flush`].
+    pub fn count_segments(&mut self, now: Instant, mut count: impl FnMut(MachineId, u32, u32)) {
+        if now >= self.next_sweep_at {
+            for (_, link) in &mut self.links {
+                let (sent, lost) = link.segments.read(link.stream.socket());
+                count(link.peer, sent, lost);
+            }
+        }
     }
 
     /// Writes and dials, and returns when it next has something to do that no event will announce.

@@ -11,6 +11,9 @@ use crate::world::agenda::Event;
 use crate::world::host::Input;
 use crate::world::{Party, World, trace};
 
+/// What a response and its packet take besides its records.
+const HEADER_BYTES: usize = 100;
+
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionNo(pub u64);
 
@@ -103,6 +106,9 @@ impl World {
     /// Sends a response, which leaves so much `later`.
     pub(in crate::world) fn reply(&mut self, connection: ConnectionNo, response: Response, later: Duration) {
         trace!(self, Everything, "to {connection:?}: {response:?}");
-        self.send_to_client(connection, News::Response(response), later);
+        let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
+        let bytes = HEADER_BYTES + response.outcome.payload_bytes();
+        let strain = self.network.strain(machine, Party::Client(client), bytes, self.now, &mut self.rng);
+        self.send_to_client(connection, News::Response(response), later + strain);
     }
 }
