@@ -186,7 +186,7 @@ impl Replica {
     fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         let is_applied = !self.awaits_word(env) && self.settle(Doubtful::Keep, false, env).is_some();
         if is_applied {
-            self.intake.salvage(&mut self.core);
+            self.intake.salvage(&mut self.core, env);
         }
         is_applied
     }

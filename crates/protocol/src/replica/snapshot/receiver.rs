@@ -123,7 +123,7 @@ impl Intake {
 
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
-    pub fn salvage(&mut self, core: &mut Core) {
+    pub fn salvage(&mut self, core: &mut Core, env: &Env) {
         let GroupState { staged, nodes, ledger, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
         *self = Intake::Idle;
@@ -132,7 +132,9 @@ impl Intake {
         }
         for leaf in staged.fetched_leaves() {
             recover::lay_over(leaf, nodes);
-            ledger.ext.descent.forget();
+            if env.format() >= crate::Format::V10 {
+                ledger.ext.descent.forget();
+            }
         }
     }
 
