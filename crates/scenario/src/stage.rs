@@ -58,6 +58,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         shortest_scrub_rest: Duration::from_secs(line.option_or("scrub-s", 60)?),
         recount_rest: Duration::from_secs(line.option_or("recount-s", usual.limits.recount_rest.as_secs())?),
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
+        tails_for_absentee: 1,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
         run_bytes: line.option_or("run-bytes", usual.limits.run_bytes)?,

@@ -8,6 +8,8 @@ use std::time::Duration;
 pub struct Limits {
     /// How much of its log a replica keeps in memory for members that lag.
     pub tail_bytes: usize,
+    /// A leader keeps so many times that for a member that is away, if it has the memory.
+    pub tails_for_absentee: usize,
     /// A leader's entry of this size gains nothing by waiting for more commands.
     pub entry_bytes: usize,
     /// A replica applies this much of its log in one poll, which takes a few tenths of a millisecond.
@@ -125,6 +127,7 @@ impl Default for Limits {
     fn default() -> Limits {
         Limits {
             tail_bytes: 8 << 20,
+            tails_for_absentee: 16,
             entry_bytes: 256 << 10,
             apply_bytes: 48 << 10,
             queue_bytes: 8 << 20,

@@ -86,7 +86,7 @@ fn a_leaf_that_is_larger_than_any_frame_moves() -> Result<(), Violation> {
 fn half_a_million_sessions_go_with_a_snapshot_and_with_a_leaf() -> Result<(), Violation> {
     const SESSIONS: usize = 520_000;
     // Handoffs can bring a group more sessions than its leader would take from clients.
-    let limits = Limits { session_bytes: 64 << 20, ..Limits::default() };
+    let limits = Limits { session_bytes: 64 << 20, tails_for_absentee: 1, ..Limits::default() };
     let (mut world, leader, follower) = cluster(Setup { limits, ..Setup::default() })?;
     world.inject(Fault::Crash(follower, Crash::Kill))?;
     let mut rng = Rng::with_seed(1);

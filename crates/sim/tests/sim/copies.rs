@@ -34,6 +34,7 @@ impl Copying {
         let (copy_batch_bytes, nodes_a_step) = (BATCH_BYTES, NODES_A_STEP);
         let limits =
             Limits { tail_bytes: 20_000, piece_bytes: 200, copy_batch_bytes, nodes_a_step, ..usual.limits };
+        let limits = Limits { tails_for_absentee: 1, ..limits };
         let settings =
             Settings { leaf_records: 4, fanout: 16, repair_after: REPAIR_AFTER, ..Settings::default() };
         let mut world = World::new(Setup { seed, limits, settings, cache_bytes: 1 << 20, ..usual });

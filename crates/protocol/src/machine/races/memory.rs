@@ -302,6 +302,7 @@ fn a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes
 fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() {
     let mut trio = Trio::with(Settings::default());
     let [leader, slow, _] = trio.roles();
+    trio.machine_mut(leader).env.limits.tails_for_absentee = 1;
     trio.suspend(slow);
     assert_eq!(fill(&mut trio, leader, 0, 20), 20);
     trio.run_ms(100);
@@ -325,6 +326,7 @@ fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() 
 fn a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snapshot() {
     let mut trio = Trio::with(Settings::default());
     let [leader, slow, _] = trio.roles();
+    trio.machine_mut(leader).env.limits.tails_for_absentee = 1;
     trio.suspend(slow);
     assert_eq!(fill(&mut trio, leader, 0, 20), 20);
     trio.run_ms(100);
@@ -337,6 +339,23 @@ fn a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snap
     let bytes = |entry: Entry| if let Payload::Commands(bytes) = entry.payload { bytes.len() } else { 0 };
     let kept: usize = consensus.entries_after(consensus.base().index).map(bytes).sum();
     assert!((16 * MIB..BOUND_BYTES / 8).contains(&kept), "it keeps {kept} bytes");
+}
+
+#[test]
+fn a_member_that_was_away_gets_the_log_unless_that_took_an_eighth_of_its_leaders_memory() {
+    for (mebibytes, needs_copy) in [(20, false), (BOUND_BYTES / 8 / MIB + 1, true)] {
+        let mut trio = Trio::with(Settings::default());
+        let [leader, away, _] = trio.roles();
+        trio.suspend(away);
+        assert_eq!(fill(&mut trio, leader, 0, mebibytes), mebibytes);
+        trio.run_ms(100);
+        trio.resume(away);
+        trio.run_ms(3000);
+        let copy = trio.sent(|packet| matches!(packet.replica(), Some(ReplicaMessage::Snapshot(_))));
+        assert_eq!(copy.is_some(), needs_copy);
+        let applied = |id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.applied();
+        assert_eq!(applied(away), applied(leader));
+    }
 }
 
 /// Makes over a thousand small leaves, and waits until they are saved.
