@@ -28,6 +28,12 @@ pub struct Args {
     /// Write invented scans even into depots that have real records. They stay there
     #[arg(long)]
     pub beside_real_records: bool,
+    /// Keep the scans in this table [default: default]
+    #[arg(long = "table", value_name = "NAME")]
+    pub table_name: Option<String>,
+    /// What the caller has found under that name.
+    #[arg(skip)]
+    pub table: Option<rightlink_client::Table>,
     /// First insert this many records of the depots' past
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub preload: u64,

@@ -46,7 +46,11 @@ pub fn run(
         (_, true) => ClusterDriver::by_depot,
         _ => ClusterDriver::new,
     };
-    run_with(|share| Ok(connect(cluster, timeout, tls, share)?.bound_by(binding)), timeout, &args)
+    run_with(
+        |share| Ok(connect(cluster, timeout, tls, share)?.bound_by(binding).in_table(args.table.as_ref())),
+        timeout,
+        &args,
+    )
 }
 
 #[derive(Debug, thiserror::Error)]

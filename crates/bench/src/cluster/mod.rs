@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
-use rightlink_client::Binding;
+use rightlink_client::{Binding, Table};
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, Effect, Flow, Lane, Room, Router};
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{Address, FailureKind, Op, Reason};
+use rightlink_wire::{Address, FailureKind, Op, Reason, Scope, TableId};
 
 use self::links::{Links, News, Owner};
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
@@ -26,6 +26,8 @@ pub struct ClusterDriver {
     epoch: Instant,
     timeout: Duration,
     learns_routes: bool,
+    /// The table that has its callers' keys, unless they are the tree's.
+    table: Option<(TableId, Scope)>,
     /// The addresses that a client is told of only once its first dial has ended.
     fallbacks: Vec<Address>,
     clients: Vec<Client>,
@@ -63,6 +65,7 @@ impl ClusterDriver {
             epoch: Instant::now(),
             timeout,
             learns_routes: true,
+            table: None,
             fallbacks: Vec::new(),
             clients: (0..share.clients).map(client).collect(),
             stirred: Vec::new(),
@@ -112,6 +115,11 @@ impl ClusterDriver {
         self
     }
 
+    pub fn in_table(self, table: Option<&Table>) -> ClusterDriver {
+        let table = table.map(|table| (table.id(), Scope::Table(table.name().to_owned().into())));
+        ClusterDriver { table, ..self }
+    }
+
     fn time(&self, instant: Instant) -> Time {
         Time::ZERO + instant.saturating_duration_since(self.epoch)
     }
@@ -156,7 +164,8 @@ impl ClusterDriver {
                 self.free_files(now);
                 (connection, self.links.connect(now, owner(connection), address))
             }
-            Effect::Send(connection, request) => {
+            Effect::Send(connection, mut request) => {
+                self.table.iter().for_each(|(_, scope)| request.scope = scope.clone());
                 (connection, self.links.send(now, owner(connection), &request))
             }
         };
@@ -166,7 +175,7 @@ impl ClusterDriver {
     }
 
     fn translate(&self, ticket: Ticket, done: client::Completion) -> Completion {
-        let result = done.result.map_err(|error| match (error, &self.last_trouble) {
+        let mut result = done.result.map_err(|error| match (error, &self.last_trouble) {
             (client::Error::Refused(cause @ client::Cause::Unreachable), Some(trouble)) => {
                 Failed::Refused(format!("{cause}: {trouble}").into(), Cause::Unreachable)
             }
@@ -174,6 +183,9 @@ impl ClusterDriver {
             (client::Error::Invalid(reason), _) => Failed::Refused(reason, Cause::Other),
             (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string(), classify(&cause)),
         });
+        if let (Ok(outcome), Some((table, _))) = (&mut result, &self.table) {
+            outcome.leave(*table);
+        }
         Completion { ticket, result, hops: done.hops, root_restarts: done.root_restarts, group: done.group }
     }
 
@@ -259,13 +271,15 @@ fn classify(cause: &client::Cause) -> Cause {
 }
 
 impl Driver for ClusterDriver {
-    fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
+    fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, mut op: Op) {
+        self.table.iter().for_each(|&(table, _)| op.enter(table));
         let now = self.time(now);
         let deadline = now + self.timeout;
         self.stir(client).router.submit(now, op, deadline, ticket);
     }
 
     fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
+        let keys = self.table.as_ref().map(|(table, _)| table.in_tree(&keys)).unwrap_or(keys);
         self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
         true
     }
@@ -275,7 +289,8 @@ impl Driver for ClusterDriver {
     }
 
     fn group_of(&self, client: usize, key: &[u8]) -> Option<GroupId> {
-        self.clients[client].router.group_of(Point::At(key))
+        let stored = self.table.as_ref().map(|(table, _)| table.key(key));
+        self.clients[client].router.group_of(Point::At(stored.as_deref().unwrap_or(key)))
     }
 
     fn room(&self, now: Instant, client: usize, group: Option<GroupId>) -> Option<Room> {

@@ -14,7 +14,7 @@ use crate::wall_clock;
 const DEPOTS_AT_ONCE: usize = 64;
 const ROWS_A_SAMPLE: u64 = 64;
 
-pub fn run(target: &Target, args: Args) -> Result {
+pub fn run(target: &Target, mut args: Args) -> Result {
     // A generator that waits for new memory sends late, and the cluster would get the blame.
     crate::memory::keep_warm(usize::MAX);
     let addresses = if args.large.merge.is_empty() { target.addresses()? } else { Vec::new() };
@@ -22,6 +22,10 @@ pub fn run(target: &Target, args: Args) -> Result {
     let json = args.json;
     let (binding, tls) = (target.binding()?, target.credentials()?);
     block_on(async { Ok(binding.compare(&addresses, target.timeout, tls.as_ref()).await?) })?;
+    if let Some(name) = &args.table_name {
+        block_on(target.enter_table(name))?;
+        args.table = target.table().cloned();
+    }
     if args.large.merge.is_empty() && !args.beside_real_records {
         block_on(async { refuse_real_records(&target.client().await?, args.depots).await })?;
     }

@@ -281,3 +281,18 @@ async fn reserved_keys_of_format_9_are_named_by_finalize_and_restore_and_can_be_
     assert_eq!(copy.run("scan --hex --table old").succeeds(), moved);
     assert_eq!(copy.run("count --table first").succeeds(), "0\n");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_benchmark_runs_in_a_table_whose_records_status_does_not_take_for_entries_of_the_index() {
+    let cluster = Cluster::up(1, "");
+    for words in ["table create temps --key timed", "put 9/5/1Z9 belt", "set parcel-index on"] {
+        cluster.run(words).succeeds();
+    }
+    cluster
+        .run("bench --table temps --preload 2000 --depots 4 --rate 500 --clients 8 --duration 1s")
+        .succeeds();
+    let records: u64 = cluster.run("count --table temps").succeeds().trim().parse().unwrap();
+    assert!(records > 2000 && cluster.run("count").succeeds() == "1\n");
+    import(&cluster, "default", &String::from_iter((0..3000).map(|parcel| format!("9,6,P{parcel},belt\n"))));
+    until("status counts the records of both tables", || cluster.status()["records"] == records + 3001).await;
+}

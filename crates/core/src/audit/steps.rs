@@ -48,7 +48,7 @@ pub(super) fn without_later_steps(mut acts: Vec<AuditEntry>, effects: &[AuditEnt
             expected.remove(&from(keys.low.clone())).or(after_idle).filter(|&time| entry.is_near(time));
         if let Some(cursor) = ends.get(&(keys.low.clone(), step % STAMP_CYCLE_MS)).and_then(|end| end.key()) {
             expected.insert(from(cursor.clone()), listed_at.unwrap_or(entry.time));
-        } else if is_reserved(&keys.low) {
+        } else if is_reserved(&keys.low) && rightlink_wire::TableId::of(&keys.low).is_none() {
             idle.insert(from(Key::default()), (keys.low.clone(), listed_at.unwrap_or(entry.time)));
         }
         listed_at.is_none()

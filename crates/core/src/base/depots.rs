@@ -7,8 +7,8 @@ use std::str::FromStr;
 
 use rightlink_tree::Fences;
 use rightlink_wire::{
-    DEPOT_BYTES, PREFIX_BYTES, Write, depot_and_time, depot_around, depot_bound, depot_keys, depot_of,
-    time_bound,
+    DEPOT_BYTES, PREFIX_BYTES, TABLE_PREFIX_BYTES, TableId, Write, depot_and_time, depot_around, depot_bound,
+    depot_keys, depot_of, time_bound,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,10 +32,21 @@ pub fn id_depot_of_key(key: &[u8]) -> Option<u32> {
     depot_of(key).filter(|&depot| depot <= u16::MAX.into() || is_scan())
 }
 
-/// Returns all the keys of the depot, if `key` is a scan's. The bounds are as short as the fences between depots are.
+/// Returns the table, the series and the rest of a key of a timed table.
+#[inline]
+pub fn series_of_key(key: &[u8]) -> Option<(TableId, u32, &[u8])> {
+    let table = TableId::of(key).filter(|table| table.kind().is_timed)?;
+    let own = &key[TABLE_PREFIX_BYTES..];
+    Some((table, id_depot_of_key(own)?, own))
+}
+
+/// Returns all the keys of the depot or the series, if `key` is like a scan's. The bounds are as short as the fences between depots are.
 pub fn depot_around_scan(key: &[u8]) -> Option<Fences> {
     fn shortened(depot: &[u8; DEPOT_BYTES]) -> &[u8] {
         &depot[..depot.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+    }
+    if let Some((table, _, own)) = series_of_key(key) {
+        return depot_around_scan(own).map(|keys| table.in_tree(&keys));
     }
     let depot = id_depot_of_key(key).filter(|_| key.len() >= PREFIX_BYTES)?;
     let next = depot.checked_add(1).map(depot_bound);

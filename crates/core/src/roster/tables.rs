@@ -90,8 +90,9 @@ impl Catalogue {
             self.overlooked
                 .iter()
                 .for_each(|numbers| keys.remove(&of_numbers(numbers.start, numbers.end - 1)));
+            // A number has only one kind, so that nothing is to be purged until some table has been dropped.
+            self.tables.keys().for_each(|id| keys.remove(&of_numbers(id.number(), id.number())));
         }
-        self.tables.keys().for_each(|id| keys.remove(&id.keys()));
         keys
     }
 
@@ -231,6 +232,7 @@ mod tests {
     fn only_the_keys_of_dropped_tables_are_purged_and_no_number_is_given_out_again() {
         let mut catalogue = Catalogue::default();
         let [old, kept] = ["a", "b"].map(|name| create(&mut catalogue, name));
+        assert!(catalogue.dropped_keys().iter().next().is_none());
         let lost = create(&mut catalogue.clone(), "lost");
         catalogue.change("a".into(), TableChange::Drop(old)).unwrap();
         catalogue.leap(RunId(7));

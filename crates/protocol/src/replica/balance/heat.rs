@@ -6,7 +6,7 @@ use rightlink_tree::{Fences, High, Key, Level, Point};
 
 use super::edges::{Edges, FEWEST_WINDOWS, LONG_LIFE, SHORT_LIFE};
 use crate::Time;
-use crate::base::depots::{depot_around_scan, id_depot_of_key};
+use crate::base::depots::{depot_around_scan, id_depot_of_key, series_of_key};
 use crate::state::Nodes;
 
 const SAMPLES_A_WINDOW: u64 = 256;
@@ -271,7 +271,9 @@ impl Heat {
 }
 
 fn depot_slot(key: &[u8]) -> Option<usize> {
-    id_depot_of_key(key).map(|depot| depot as usize % DEPOT_SLOTS)
+    let in_table =
+        || series_of_key(key).map(|(table, series, _)| series.wrapping_add(table.number().wrapping_mul(331)));
+    id_depot_of_key(key).or_else(in_table).map(|depot| depot as usize % DEPOT_SLOTS)
 }
 
 fn weight(hits: &[&Sample]) -> f32 {

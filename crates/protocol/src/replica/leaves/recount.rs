@@ -4,7 +4,7 @@
 //! through the leaves that have changed since its last pass, and [recounts](Leaf::recount) those with several pages.
 
 use rightlink_tree::{Fences, Key, Level, Point};
-use rightlink_wire::{INDEX_START, index_keys};
+use rightlink_wire::{INDEX_START, TABLES_START};
 
 use super::compaction::LeafCompactor;
 use crate::env::Env;
@@ -16,6 +16,8 @@ use crate::{Index, Time};
 const BYTES_A_BUSY_TICK: usize = 16 << 10;
 const BYTES_AN_IDLE_TICK: usize = 512 << 10;
 const LOOKS_A_TICK: usize = 4096;
+/// The parcel index may share a leaf with records at each of these.
+const INDEX_ENDS: [&[u8]; 2] = [INDEX_START, TABLES_START];
 
 #[derive(Default)]
 pub struct Recount {
@@ -30,14 +32,14 @@ pub struct Recount {
     owed_bytes: usize,
     /// The machine's requests and the group's last change, as of the last tick.
     activity: (u64, Index),
-    /// The parcel index's entries in the leaf that it shares with records, and that leaf's last change.
-    shared_leaf: (usize, Index),
+    /// For the leaf across each of the [`INDEX_ENDS`], how many keys it has from there on, and its last change.
+    shared_leaves: [(usize, Index); 2],
 }
 
 impl Recount {
     pub fn tick(&mut self, state: &mut GroupState, compactor: &mut LeafCompactor, env: &mut Env) {
         if state.ledger.ext.indexed.build.is_on() {
-            self.count_shared_leaf(&state.nodes, env);
+            self.count_shared_leaves(&state.nodes, env);
         }
         let nodes = &mut state.nodes;
         let activity = (env.counters.reads + env.counters.writes, nodes.edited_at());
@@ -56,11 +58,16 @@ impl Recount {
 
     /// Returns how many of the records that the group counts are entries of the parcel index.
     pub fn entries(&self, state: &GroupState) -> usize {
-        let shared = shared_leaf(&state.nodes).and_then(Node::leaf).map_or(0, |leaf| match leaf.image() {
-            Some(records) => records.within(&index_keys()).len(),
-            None => self.shared_leaf.0.min(leaf.size().records),
+        let [first, beyond] = [0, 1].map(|end| {
+            shared_leaf(&state.nodes, INDEX_ENDS[end]).and_then(Node::leaf).map_or(0, |leaf| {
+                match leaf.image() {
+                    Some(records) => records.within(&Fences::new(INDEX_ENDS[end], None)).len(),
+                    None => self.shared_leaves[end].0.min(leaf.size().records),
+                }
+            })
         });
-        if state.ledger.ext.indexed.build.is_on() { state.nodes.records_in_index_range() + shared } else { 0 }
+        let entries = (state.nodes.records_in_index_range() + first).saturating_sub(beyond);
+        if state.ledger.ext.indexed.build.is_on() { entries } else { 0 }
     }
 
     fn ask_for_more(&mut self, allowance: usize, nodes: &Nodes, env: &mut Env) {
@@ -86,21 +93,22 @@ impl Recount {
         (self.done_to, self.rest_until) = (up_to, None);
     }
 
-    fn count_shared_leaf(&mut self, nodes: &Nodes, env: &mut Env) {
-        let has_changed = |node: &&Node| node.changed_at != self.shared_leaf.1;
-        if let Some(node) = shared_leaf(nodes).filter(has_changed)
-            && node.leaf().is_some_and(|leaf| leaf.image().is_none())
-            && let Ok(image) = node.image(&mut env.storage.pages)
-        {
-            let entries = image.leaf().map_or(0, |records| records.within(&index_keys()).len());
-            self.shared_leaf = (entries, node.changed_at);
+    fn count_shared_leaves(&mut self, nodes: &Nodes, env: &mut Env) {
+        for (end, counted) in INDEX_ENDS.into_iter().zip(&mut self.shared_leaves) {
+            if let Some(node) = shared_leaf(nodes, end).filter(|node| node.changed_at != counted.1)
+                && node.leaf().is_some_and(|leaf| leaf.image().is_none())
+                && let Ok(image) = node.image(&mut env.storage.pages)
+            {
+                let keys = image.leaf().map_or(0, |records| records.within(&Fences::new(end, None)).len());
+                *counted = (keys, node.changed_at);
+            }
         }
     }
 }
 
-/// Returns the leaf that has both the last records and the first entries, if the group serves one.
-fn shared_leaf(nodes: &Nodes) -> Option<&Node> {
-    nodes.serving(Level::LEAF, Point::At(INDEX_START)).filter(|node| node.fences().low[..] < *INDEX_START)
+/// Returns the leaf that has keys on both sides of `bound`, if the group serves one.
+fn shared_leaf<'a>(nodes: &'a Nodes, bound: &[u8]) -> Option<&'a Node> {
+    nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low[..] < *bound)
 }
 
 fn recount(low: &Key, nodes: &mut Nodes, compactor: &mut LeafCompactor, env: &mut Env) -> Result<(), Unread> {
