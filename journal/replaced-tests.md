@@ -1116,6 +1116,7 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 
 - Tests in which a user has such a key now run in format 9, where that is possible, with the same demands. They are those of `whole_index.rs`, `an_older_copy_tells_entries…`, the feed over the index's range in `changes.rs`, and the scripts `rule11-unfinished-copy-after-a-switch`, `rule11-unfinished-copy-after-the-index-ended` and `stash-keeps-records-of-the-former-index`.
 - `keys.rs` and `backup.rs` used such keys only as the greatest ones, and now use the greatest that remain. `parcels.rs` no longer puts one. `processes/tables.rs` demands the refusal.
+- The simulator's operator writes to each group at a key that is not reserved. `a_replica_that_is_behind_supplies…` gives its leaves up by a plain range delete, which now ends with its table, so it has a sound last leaf. `a_run_is_not_let_go…` demands that `status` names the rest of that leaf, and gives that up too.
 - The simulator clears and reads back every table. Its reader that stops after one page does not count the empty page beyond the default table.
 
 ## The feed names each deleted key

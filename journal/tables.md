@@ -41,6 +41,17 @@ A gateway keeps what a name means for 100 ms, and `table drop` waits that long, 
 A drop changes only the roster. Each leader then empties what it has of dropped numbers, 128 leaves at a time, and looks again whenever
 its leaves change. One range delete by the command would have left whatever a dead group, a late put or a recovery brought back.
 
+At first the purger took a living table's number in the other kinds for dropped, and so kept reading the tree's last leaf. Two tests of damaged pages noticed.
+
+## What it costs
+
+The default table's load takes 2.4% more instructions than before tables, in `pipelined_cost` under `callgrind` without LTO: 12,851 an operation, where it took 12,556.
+Of the 295, 123 are in `memcpy`, probably because a request has grown by its scope, and 69 are in `Machine::serve`. The next step is to pack the scope into one word. The peak has not been timed.
+
+The rest are single runs on a busy computer. At 30,000 operations a second on six nodes, `bench` took 19.6 s of the nodes' processor time in the default table, and 18.5 s in a timed one.
+A million records were imported in 4.0 s, and into tables in 5.1 and 5.2 s. Scans took 0.6 to 1.5 s, and feeds 1.6 to 2.6 s, with no order among the tables.
+The planner takes a series for a depot. At that rate it made no difference that we could see, and no peak has been measured in a table.
+
 ## The parcel index
 
 In format 10 the index is a range that no request reaches but its own, like any other table's. Its check for users' keys, its wait for

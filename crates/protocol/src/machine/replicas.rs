@@ -332,7 +332,7 @@ impl Replicas {
             let state = self.get_mut(group).expect("it was just seen").state_mut();
             for (leaf, lineage) in later {
                 recover::lay_over(&leaf, &mut state.nodes);
-                if lineage != state.ledger.ext.descent.lineage() {
+                if lineage != state.ledger.ext.descent.lineage() && env.format() >= crate::Format::V10 {
                     state.ledger.ext.descent.forget();
                 }
             }

@@ -118,8 +118,13 @@ impl<'a> Operator<'a> {
 
     /// Checks the claim that every key is served: a new client writes to every group that has a leaf, and reads every key.
     fn is_served_as_claimed(&mut self) -> Result<bool, Violation> {
-        let homes: BTreeMap<_, _> =
-            leaves(self.world)?.into_iter().map(|leaf| (leaf.group, leaf.fences.low)).collect();
+        let has_tables = self.world.roster().format() >= rightlink_protocol::Format::V10;
+        // Nobody can write between the default table and the others.
+        let is_writable = |key: &[u8]| {
+            !has_tables || !rightlink_wire::is_reserved(key) || rightlink_wire::TableId::of(key).is_some()
+        };
+        let homes = leaves(self.world)?.into_iter().map(|leaf| (leaf.group, leaf.fences.low));
+        let homes: BTreeMap<_, _> = homes.filter(|(_, low)| is_writable(low)).collect();
         let mut ops: Vec<_> =
             homes.values().map(|key| self.workload.put(Bytes::copy_from_slice(key))).collect();
         ops.push(Op::Scan(Scan::of(&Fences::all())));

@@ -147,6 +147,12 @@ fn a_run_is_not_let_go_before_it_has_been_read() -> Result {
     let keys = stage.keys_to_give_up()?;
     stage.delete(&keys)?;
     stage.world.run_for(3 * SECOND)?;
+    // That has ended with the default table, and the last leaf may have had records of others.
+    let rest = stage.keys_to_give_up()?;
+    assert_eq!(rest, rightlink_wire::reserved_keys());
+    let reverted = stage.world.revert_leaves_with(FIRST_GROUP, rest, &[], Consent::default())?;
+    reverted.expect("the leaf is given up");
+    stage.world.run_for(3 * SECOND)?;
     stage.world.demand_all_is_well()
 }
 
@@ -183,6 +189,8 @@ fn a_replica_that_is_behind_supplies_the_leaves_that_it_has_and_only_the_others_
     for crash in [Crash::PowerCut, Crash::Kill] {
         let mut stage = Stage::new()?;
         stage.fill("a", 10, 1)?;
+        // The last leaf reaches beyond the default table, so no range delete of that table would empty it.
+        stage.fill("c", 2, 1)?;
         let mut others = stage.world.machines();
         let behind = others.pop().expect("there are three");
         stage.world.inject(Fault::Crash(behind, crash))?;
