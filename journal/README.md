@@ -39,6 +39,7 @@ that the work began from.
 | [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and keeping a node within its cache and 256 MiB |
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [segments](segments.md) | Sealing cold leaves, so that they cost no memory |
+| [cold-reads](cold-reads.md) | Reading a record that is not in memory in one small trip |
 | [segments-off-the-thread](segments-off-the-thread.md) | Laying out, copying and checking segments on the disk's threads, and direct writes |
 | [after-a-bulk-load](after-a-bulk-load.md) | Memory, disk and long turns in a bulk load, and bug 266 |
 | [cost-of-an-operation](cost-of-an-operation.md) | Counting instructions, and what frames, sessions and searches cost |
@@ -172,6 +173,7 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
 | [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |
 | [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
+| [inline-excerpts](patches/inline-excerpts.patch) | Reading the system's cache on the protocol thread | cold-reads |
 | [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |
 | [machine-thread-switches](patches/machine-thread-switches.patch) | A switch for each change to the machine's thread | machine-thread |
 | [overdue-commits](patches/overdue-commits.patch) | Ways to refuse writes while a commit is overdue | Bug 55 |

@@ -8,17 +8,19 @@
 //! A sync that fails is never reported here: the driver stops the machine. Nor is a read that fails during a
 //! start: the start fails, and the next one finds the same data.
 
+mod excerpt;
 pub mod segment;
 mod stack;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rightlink_tree::{GroupId, LeafLimits, Records};
 use serde::{Deserialize, Serialize};
 
-use self::segment::{Layout, LayoutRequest, PartRequest, PartsRead};
+pub use self::excerpt::Excerpt;
+use self::segment::{Layout, LayoutRequest, PagePart, PartRequest, PartsRead};
 pub use self::stack::{Stack, overlay};
 use crate::Start;
 use crate::admin::ContentsReport;
@@ -183,10 +185,14 @@ pub enum DiskRequest {
     Read(PageId),
     /// A read for which no client is waiting. Others may overtake it, for a fraction of a second.
     ReadInBackground(PageId),
-    /// Reads only some leaves of a segment. Of any other page it reads all.
+    /// Reads only some leaves of a segment. Any other page may come whole.
     ReadParts(PageId, Vec<PartRequest>),
+    /// Reads only a few records at each of some keys.
+    ReadExcerpts(PageId, Vec<Excerpt>),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),
+    /// Does the same, but only compares the page with its checksums.
+    Scrub(PageId),
     /// Reads the pages of these nodes as `Verify` does, and reports only on the nodes' contents. It must not hold up other reads.
     /// The caller has few of these open at once.
     Digest(DigestId, Vec<Stack<PageId>>),
@@ -218,6 +224,8 @@ pub struct StoreWrite {
     pub pages: Vec<(PageId, Arc<Records>)>,
     /// Those of the pages that are [segments](segment), with the limits that their leaves must not pass.
     pub segments: BTreeMap<PageId, LeafLimits>,
+    /// Those that are all of a leaf, and so may be stored in parts too. Earlier releases take any part of an upper page for all of it.
+    pub leaves: BTreeSet<PageId>,
     /// More pages, as this disk or another has encoded them.
     pub encoded: Vec<(PageId, Bytes)>,
     /// Most of the pages belong to a copy of another replica, and are unlikely to be read soon.
@@ -255,6 +263,10 @@ pub enum DiskEvent {
     LaidOut(PageId, Bytes, Layout),
     /// Answers a [`DiskRequest::ReadParts`].
     Parts(PageId, PartsRead),
+    /// Answers a [`DiskRequest::ReadExcerpts`], and fails as a `Read` does.
+    Excerpts(PageId, Option<Vec<PagePart>>),
+    /// Answers a [`DiskRequest::Scrub`] with whether the page is sound.
+    Scrubbed(PageId, bool),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
     /// The disk is down to the blocks that it holds in reserve, and the log had room for only so many `bytes` when it had

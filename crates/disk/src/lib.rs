@@ -178,6 +178,12 @@ impl Disk {
         *self.context.trouble.lock().unwrap()
     }
 
+    /// Lets the disk keep so many bytes of pages' directories in memory. Each spares the reads of its page a trip, or most of their
+    /// bytes. At first it keeps none.
+    pub fn allow_directories(&self, bytes: usize) {
+        self.readers.allow_heads(bytes);
+    }
+
     /// Never blocks. So the queues are bounded by the caller, who knows how much is still unreported.
     pub fn submit(&self, request: DiskRequest) {
         // A queue closes only after its thread has reported a failure.
@@ -200,6 +206,10 @@ impl Disk {
             DiskRequest::ReadParts(page, parts) => {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
             }
+            DiskRequest::ReadExcerpts(page, excerpts) => {
+                self.readers.submit(page, Source::Cache, Wanted::Excerpts(excerpts))
+            }
+            DiskRequest::Scrub(page) => self.readers.submit(page, Source::Device, Wanted::Checksums),
             DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::AllInBackground),
             DiskRequest::Wipe(number) => drop(self.store.send(Job::Wipe(number))),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),

@@ -39,7 +39,9 @@ impl Progress {
                     self.unlogged.pop_front();
                 }
             }
-            DiskEvent::Digested(..) => unreachable!("no digest is asked for"),
+            DiskEvent::Digested(..) | DiskEvent::Excerpts(..) | DiskEvent::Scrubbed(..) => {
+                unreachable!("none is asked for")
+            }
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
             DiskEvent::Parts(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..) | DiskEvent::Wiped(_) => {

@@ -73,6 +73,9 @@ pub trait File: Send + Sync {
     /// Fills `out` if the system's cache holds all the bytes, and says whether it did. Never waits for the device.
     fn read_cached(&self, offset: u64, out: &mut [u8]) -> bool;
 
+    /// Has the system begin to bring these bytes into its cache, if it can.
+    fn prefetch(&self, offset: u64, len: u64);
+
     /// Fills `out` from the device. The cache can hide damage, and after a failed sync it holds bytes that the
     /// device never took.
     fn read_device(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;

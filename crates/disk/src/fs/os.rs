@@ -103,6 +103,10 @@ impl File for OsFile {
         system::read_cached(&self.cached, offset, out)
     }
 
+    fn prefetch(&self, offset: u64, len: u64) {
+        system::prefetch(&self.cached, offset, len)
+    }
+
     fn read_device(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         // Direct I/O moves whole sectors, and only whole sectors can be dropped from the cache.
         let skipped = offset as usize % SECTOR_BYTES;
@@ -200,6 +204,10 @@ mod system {
         let _ = rustix::fs::fadvise(file, offset, NonZeroU64::new(len), Advice::DontNeed);
     }
 
+    pub fn prefetch(file: &File, offset: u64, len: u64) {
+        let _ = rustix::fs::fadvise(file, offset, NonZeroU64::new(len), Advice::WillNeed);
+    }
+
     pub fn expect_random_reads(file: &File) {
         let _ = rustix::fs::fadvise(file, 0, None, Advice::Random);
     }
@@ -230,6 +238,8 @@ mod system {
     }
 
     pub fn drop_cache(_: &File, _offset: u64, _len: u64) {}
+
+    pub fn prefetch(_: &File, _offset: u64, _len: u64) {}
 
     pub fn expect_random_reads(_: &File) {}
 

@@ -33,7 +33,7 @@ fn read_pages(
     directory: &Mutex<Directory>,
     file: &DataFile,
 ) -> BTreeMap<PageId, Arc<Records>> {
-    let find = |id| Some((id, directory.lock().unwrap().find(id)?.0));
+    let find = |id| Some((id, directory.lock().unwrap().find(id)?.0.place));
     let mut places: Vec<(PageId, Place)> = ids.filter_map(find).collect();
     places.sort_unstable_by_key(|(_, place)| place.extent.offset);
     places.dedup();

@@ -46,24 +46,29 @@ pub struct Columns {
 
 /// Appends to `out`.
 pub fn encode(records: &Records, out: &mut Vec<u8>) {
-    let start = out.len() + 1;
-    encode_uncompressed(records, 0..records.len(), out);
+    encode_some(records, 0..records.len(), out);
+}
+
+/// Appends the records at some positions, and returns whether they were worth compressing.
+pub fn encode_some(records: &Records, positions: Range<usize>, out: &mut Vec<u8>) -> bool {
+    let (start, count) = (out.len() + 1, positions.len());
+    encode_uncompressed(records, positions, out);
     let plain = &out[start..];
-    let (plain_len, sample_len) = (plain.len(), SAMPLE.0.max(SAMPLE.1 * plain.len() / records.len().max(1)));
+    let (plain_len, sample_len) = (plain.len(), SAMPLE.0.max(SAMPLE.1 * plain.len() / count.max(1)));
     let shrunk = |bytes: &[u8], least_gain: usize| {
         Some(lz4_flex::compress(bytes)).filter(|block| block.len() < bytes.len() - least_gain)
     };
     if plain_len > 4 * sample_len && shrunk(&plain[plain_len / 2..][..sample_len], sample_len / 16).is_none()
     {
-        return;
+        return false;
     }
     // Every cold read pays to undo it, so a small gain is not taken.
-    if let Some(block) = shrunk(plain, plain_len / 8) {
-        out.truncate(start);
-        out[start - 1] |= COMPRESSED;
-        put_number(plain_len, out);
-        out.extend_from_slice(&block);
-    }
+    let Some(block) = shrunk(plain, plain_len / 8) else { return false };
+    out.truncate(start);
+    out[start - 1] |= COMPRESSED;
+    put_number(plain_len, out);
+    out.extend_from_slice(&block);
+    true
 }
 
 /// Appends the records at some positions, as they are.
@@ -139,7 +144,7 @@ fn encode_plain(
 }
 
 /// A page that is no longer compressed.
-struct Plain<'a> {
+pub(super) struct Plain<'a> {
     bytes: Cow<'a, [u8]>,
     /// Set if they are not among the `bytes`.
     values: Option<Vec<u8>>,
@@ -150,8 +155,67 @@ struct Plain<'a> {
     has_revisions: bool,
 }
 
+/// Decodes the records of a page one at a time.
+pub(super) struct Cursor<'a> {
+    bytes: &'a [u8],
+    values: Option<&'a [u8]>,
+    left: usize,
+    has_revisions: bool,
+    /// Those of the last record.
+    key: Vec<u8>,
+    revision: Revision,
+}
+
+impl<'a> Cursor<'a> {
+    pub fn is_at_end(&self) -> bool {
+        self.left == 0
+    }
+
+    /// Returns the next record, unless it is malformed.
+    #[inline(always)]
+    pub fn next(&mut self) -> Option<Record<'_>> {
+        let value = self.advance()?;
+        Some(Record { key: &self.key, value, revision: self.revision })
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    /// Goes to the next record and returns its value, unless it is malformed.
+    #[inline(always)]
+    pub fn advance(&mut self) -> Option<Option<&'a [u8]>> {
+        let Cursor { bytes, values, key, revision, .. } = self;
+        self.left = self.left.checked_sub(1)?;
+        let shared = take_number(bytes).filter(|&shared| shared <= key.len())?;
+        let (rest_len, value_len) = (take_number(bytes)?, take_number(bytes)?);
+        key.truncate(shared);
+        key.extend_from_slice(bytes.split_off(..rest_len)?);
+        let value = match value_len.checked_sub(1) {
+            Some(len) => Some(values.as_mut().unwrap_or(bytes).split_off(..len)?),
+            None => None,
+        };
+        if self.has_revisions {
+            let zigzag = take_wide_number(bytes)?;
+            revision.0 = revision.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        }
+        (key.len() <= Record::MAX_KEY_BYTES).then_some(value)
+    }
+}
+
 impl Plain<'_> {
-    fn of(mut page: &[u8]) -> Option<Plain<'_>> {
+    pub fn cursor(&self) -> Cursor<'_> {
+        Cursor {
+            bytes: &self.bytes[self.start..],
+            values: self.values.as_deref(),
+            left: self.count,
+            has_revisions: self.has_revisions,
+            key: Vec::with_capacity(64),
+            revision: Revision::NONE,
+        }
+    }
+
+    pub fn of(mut page: &[u8]) -> Option<Plain<'_>> {
         let (flags, mut values) = (*page.split_off_first()?, None);
         let bytes = match flags & !HAS_REVISIONS {
             0 => Cow::Borrowed(page),
@@ -185,29 +249,12 @@ impl Plain<'_> {
     }
 
     fn unpack_into(&self, packed: &mut Vec<u8>) -> Option<()> {
-        let (mut bytes, end) = (&self.bytes[self.start..], packed.len() + self.size);
-        let mut values = self.values.as_deref();
-        let (mut key, mut revision) = (Vec::with_capacity(64), Revision::NONE);
-        for _ in 0..self.count {
-            let shared = take_number(&mut bytes).filter(|&shared| shared <= key.len())?;
-            let (rest_len, value_len) = (take_number(&mut bytes)?, take_number(&mut bytes)?);
-            key.truncate(shared);
-            key.extend_from_slice(bytes.split_off(..rest_len)?);
-            let value = match value_len.checked_sub(1) {
-                Some(len) => Some(values.as_mut().unwrap_or(&mut bytes).split_off(..len)?),
-                None => None,
-            };
-            if self.has_revisions {
-                let zigzag = take_wide_number(&mut bytes)?;
-                revision.0 = revision.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
-            }
-            let record = Record { key: &key, value, revision };
-            if key.len() > Record::MAX_KEY_BYTES || packed.len() + record.packed_len() > end {
-                return None;
-            }
-            record.pack_into(packed);
+        let (mut cursor, end) = (self.cursor(), packed.len() + self.size);
+        while !cursor.is_at_end() {
+            cursor.next().filter(|record| packed.len() + record.packed_len() <= end)?.pack_into(packed);
         }
-        (bytes.is_empty() && values.is_none_or(<[u8]>::is_empty) && packed.len() == end).then_some(())
+        (cursor.bytes.is_empty() && cursor.values.is_none_or(<[u8]>::is_empty) && packed.len() == end)
+            .then_some(())
     }
 }
 

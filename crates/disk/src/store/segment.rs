@@ -7,6 +7,8 @@
 //! [`BLOCK_LEAVES`] leaves: its low key, and as the value its length and its checksum. The top has a record for each block: the
 //! same first key, and as the value the offset of its first leaf among the leaves, and the block.
 //!
+//! The first page of an ordinary leaf has this form too, with smaller parts, so that a lookup reads one or two sectors of it.
+//!
 //! The checksum in the index covers all that comes before the leaves. Nothing in a segment depends on its id, so another machine
 //! can store it as it is.
 
@@ -17,7 +19,7 @@ use rightlink_protocol::storage::segment::{self, Directory, PartRequest};
 use rightlink_tree::{Fences, LeafLimits, Point, Record, Records};
 use zstd::bulk::Compressor;
 
-use super::page::{self, Columns};
+use super::page::{self, Columns, Plain};
 use crate::seal::checksum;
 
 /// No other page begins with this. Format 7 has no segments.
@@ -27,6 +29,8 @@ const BLOCK_LEAVES: usize = 16;
 /// A leaf is cut to take about this much of the disk, which is what a lookup reads. It never passes the cluster's limits.
 const STORED_LEAF_BYTES: usize = 8 << 10;
 const MAX_LEAF_BYTES: usize = 32 << 10;
+/// An ordinary leaf is cut into parts of about this size in memory. If they are compressed, they are of twice this size.
+const PART_BYTES: usize = 4 << 10;
 /// Higher levels save up to a tenth more, at a quarter of the speed (journal/compression.md).
 const ZSTD_LEVEL: i32 = 1;
 /// Records that zstd leaves larger than this share of their size in memory are not worth its time.
@@ -51,17 +55,41 @@ pub struct Entry {
 /// Appends to `out`.
 pub fn encode(records: &Records, limits: LeafLimits, out: &mut Vec<u8>) {
     let (limits, mut columns) = choose_layout(records, limits);
-    let leaves = segment::leaves(records, limits);
-    let Directory(lows) = Directory::new(records, &leaves);
+    encode_with(records, &segment::leaves(records, limits), out, |leaf, body| match &mut columns {
+        Some(columns) => page::encode_columns(records, leaf, columns, body),
+        None => page::encode_uncompressed(records, leaf, body),
+    });
+}
+
+/// Appends the first page of an ordinary leaf to `out`.
+pub fn encode_leaf(records: &Records, out: &mut Vec<u8>) {
+    if records.len() == 1 || records.bytes() <= 2 * PART_BYTES {
+        return page::encode(records, out);
+    }
+    let (start, sample_len) = (out.len(), (PART_BYTES * records.len() / records.bytes()).max(1));
+    let middle = (records.len() - sample_len) / 2;
+    let is_compressed = page::encode_some(records, middle..middle + sample_len, out);
+    out.truncate(start);
+    let limits = LeafLimits { records: usize::MAX, bytes: PART_BYTES << u32::from(is_compressed) };
+    encode_with(records, &segment::leaves(records, limits), out, |part, body| match is_compressed {
+        true => _ = page::encode_some(records, part, body),
+        false => page::encode_uncompressed(records, part, body),
+    });
+}
+
+fn encode_with(
+    records: &Records,
+    leaves: &[Range<usize>],
+    out: &mut Vec<u8>,
+    mut encode_leaf: impl FnMut(Range<usize>, &mut Vec<u8>),
+) {
+    let Directory(lows) = Directory::new(records, leaves);
     let (mut top, mut body) = (Records::default(), Vec::with_capacity(records.bytes()));
     for (lows, leaves) in lows.chunks(BLOCK_LEAVES).zip(leaves.chunks(BLOCK_LEAVES)) {
         let (mut entries, mut block) = (Records::default(), (body.len() as u32).to_le_bytes().to_vec());
         for (low, leaf) in lows.iter().zip(leaves) {
             let start = body.len();
-            match &mut columns {
-                Some(columns) => page::encode_columns(records, leaf.clone(), columns, &mut body),
-                None => page::encode_uncompressed(records, leaf.clone(), &mut body),
-            }
+            encode_leaf(leaf.clone(), &mut body);
             let entry = [(body.len() - start) as u32, leaf_checksum(&body[start..])].map(u32::to_le_bytes);
             assert!(entries.push(Record::new(low, Some(entry.as_flattened()))), "low keys ascend");
         }
@@ -100,7 +128,44 @@ pub fn head_len(page: &[u8]) -> Option<usize> {
     header(page).map(|(head_len, _)| head_len)
 }
 
-/// Returns the same with the number of leaves.
+pub fn leaf_count(head: &[u8]) -> Option<usize> {
+    header(head).map(|(_, leaves)| leaves)
+}
+
+/// Shows `visit` the low key, the extent and the checksum of each leaf, until it returns false. It begins with the leaf that covers
+/// `key`, or a few before. Returns `None` if the directory is malformed.
+pub fn walk_directory(
+    head: &[u8],
+    key: &[u8],
+    mut visit: impl FnMut(&[u8], Range<usize>, u32) -> bool,
+) -> Option<()> {
+    let mut walk_block = |block: &[u8]| {
+        let (offset, block) = block.split_first_chunk()?;
+        let (block, mut offset) = (Plain::of(block)?, head.len() + u32::from_le_bytes(*offset) as usize);
+        let mut leaves = block.cursor();
+        while !leaves.is_at_end() {
+            let [len, sum] = two_numbers(leaves.advance()??)?;
+            if !visit(leaves.key(), offset..offset + len as usize, sum) {
+                return Some(false);
+            }
+            offset += len as usize;
+        }
+        Some(true)
+    };
+    let top = Plain::of(head.get(HEADER_BYTES..)?)?;
+    let mut blocks = top.cursor();
+    let mut block = blocks.advance()??;
+    while !blocks.is_at_end() {
+        let next = blocks.advance()??;
+        if blocks.key() > key && !walk_block(block)? {
+            return Some(());
+        }
+        block = next;
+    }
+    walk_block(block).map(drop)
+}
+
+/// Returns the length of the head and the number of leaves.
 fn header(page: &[u8]) -> Option<(usize, usize)> {
     let [SEGMENT, numbers @ ..] = page.first_chunk::<HEADER_BYTES>()? else { return None };
     let [directory_len, leaves] = two_numbers(numbers)?;
@@ -215,6 +280,6 @@ impl Entry {
 }
 
 /// This needs no owner, since the checksum of the directory that holds it has one.
-fn leaf_checksum(bytes: &[u8]) -> u32 {
+pub(super) fn leaf_checksum(bytes: &[u8]) -> u32 {
     checksum(0, bytes) as u32
 }

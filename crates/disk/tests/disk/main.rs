@@ -6,6 +6,7 @@ mod damaged_log;
 mod damaged_store;
 mod decoders;
 mod digests;
+mod excerpts;
 mod failures;
 mod formats;
 mod full;

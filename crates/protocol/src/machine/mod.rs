@@ -291,6 +291,15 @@ impl Machine {
                 env.counters.pages_read += 1;
                 env.counters.pages_damaged += u64::from(env.storage.pages.handle_parts(now, page, parts));
             }
+            DiskEvent::Excerpts(page, parts) => {
+                env.counters.pages_read += 1;
+                env.counters.pages_damaged += u64::from(env.storage.pages.handle_excerpts(now, page, parts));
+            }
+            DiskEvent::Scrubbed(page, is_sound) => {
+                env.counters.pages_read += 1;
+                env.counters.pages_damaged +=
+                    u64::from(env.storage.pages.handle_scrubbed(now, page, is_sound));
+            }
             DiskEvent::Full(full) => {
                 // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
                 env.heartbeat_now |= env.health.disk_full && !full;

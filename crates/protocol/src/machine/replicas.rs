@@ -410,6 +410,8 @@ impl Replicas {
         env.storage.cache.handle_metadata(
             nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages + of_notes,
         );
+        env.storage.cache.handle_uppers(nodes().map(|nodes| nodes.upper_bytes()).sum());
+        env.storage.pages.keeps_uppers = env.storage.cache.has_room_for_uppers();
         let session_bytes = self.iter().map(|replica| replica.core().state.ledger.sessions.total_bytes());
         env.load.session_memory.tick(session_bytes.sum(), env.now);
         env.load.gauge.tick(env.now, bytes, env.me, &env.load.loads, &env.limits);
@@ -475,6 +477,7 @@ impl Replicas {
             }));
         }
         env.storage.pages.poll(env.limits.stage_bytes, request);
-        env.storage.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low));
+        let keeps_uppers = env.storage.pages.keeps_uppers;
+        env.storage.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low, keeps_uppers));
     }
 }

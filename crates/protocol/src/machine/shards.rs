@@ -84,4 +84,9 @@ impl Machine {
     pub fn cache_bytes(&self) -> usize {
         self.env.storage.cache.bytes()
     }
+
+    /// Returns the memory that the disk may use for the directories of pages.
+    pub fn room_for_directories(&self) -> usize {
+        self.env.storage.cache.room_for_directories()
+    }
 }

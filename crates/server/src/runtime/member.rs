@@ -354,6 +354,7 @@ impl Member {
             self.node.memory.read(self.shard, self.machine.cache_bytes(), &mut self.memory_readings)
         {
             self.machine.handle_memory(bytes);
+            self.disk.allow_directories(self.machine.room_for_directories());
             let elsewhere = self.node.memory.exchange_metadata(self.shard, self.machine.metadata_bytes());
             self.machine.handle_metadata_elsewhere(elsewhere);
             let unused = self.node.memory.exchange_unused(self.shard, self.machine.unused_cache_bytes());

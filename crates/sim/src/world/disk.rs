@@ -9,8 +9,8 @@ use fastrand::Rng;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::segment::{self, LayoutRequest, PartRequest, PartsRead};
 use rightlink_protocol::storage::{
-    Digest, DigestId, DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark,
-    PageId, Recovered, STORE_RESERVE_BYTES, Stack, StoreWrite, WatermarkPlace,
+    Digest, DigestId, DiskEvent, DiskRequest, Excerpt, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq,
+    Mark, PageId, Recovered, STORE_RESERVE_BYTES, Stack, StoreWrite, WatermarkPlace,
 };
 use rightlink_protocol::{Format, Start, codec};
 use rightlink_tree::{LeafLimits, Records};
@@ -333,6 +333,9 @@ pub struct Disk {
     wanted_encoded: BTreeSet<PageId>,
     /// The parts that are wanted of those pages which are not being read whole.
     wanted_parts: BTreeMap<PageId, Vec<PartRequest>>,
+    /// The excerpts that are to be cut from those parts.
+    wanted_excerpts: BTreeMap<PageId, Vec<Excerpt>>,
+    scrubbed: BTreeSet<PageId>,
     syncing: bool,
     storing: bool,
 }
@@ -364,6 +367,8 @@ impl Disk {
             laying_out: false,
             wanted_encoded: BTreeSet::new(),
             wanted_parts: BTreeMap::new(),
+            wanted_excerpts: BTreeMap::new(),
+            scrubbed: BTreeSet::new(),
             syncing,
             storing,
         }
@@ -435,17 +440,32 @@ impl Disk {
         self.most_page_bytes.saturating_sub(self.image.page_bytes())
     }
 
+    fn read_parts(&mut self, page: PageId, parts: Vec<PartRequest>) {
+        self.scrubbed.remove(&page);
+        if self.image.avoids_hang(page, &parts) {
+            self.reads.push(page);
+        } else {
+            self.submit(DiskRequest::Read(page));
+        }
+        self.wanted_parts.insert(page, parts);
+    }
+
     pub fn submit(&mut self, request: DiskRequest) {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
-            DiskRequest::ReadParts(page, parts) if self.image.avoids_hang(page, &parts) => {
-                self.wanted_parts.insert(page, parts);
-                self.reads.push(page);
-            }
             DiskRequest::ReadParts(page, parts) => {
-                self.wanted_parts.insert(page, parts);
-                self.submit(DiskRequest::Read(page));
+                // A segment is read again in parts while an earlier read of it hangs.
+                self.wanted_excerpts.remove(&page);
+                self.read_parts(page, parts);
+            }
+            DiskRequest::ReadExcerpts(page, excerpts) => {
+                self.read_parts(page, excerpts.iter().map(Excerpt::first_part).collect());
+                self.wanted_excerpts.insert(page, excerpts);
+            }
+            DiskRequest::Scrub(page) => {
+                self.scrubbed.insert(page);
+                self.submit(DiskRequest::Verify(page));
             }
             DiskRequest::ReadInBackground(page) => self.submit(DiskRequest::Read(page)),
             DiskRequest::ReadEncoded(page) => {
@@ -578,13 +598,24 @@ impl Disk {
                     let limits = *self.image.segments.get(&id).ok_or_else(missing)?;
                     return Ok(DiskEvent::Encoded(id, page.map(|page| encode_segment(&page, limits))));
                 }
+                if self.scrubbed.remove(&id) {
+                    return Ok(DiskEvent::Scrubbed(id, page.is_some()));
+                }
                 let Some(requests) = self.wanted_parts.remove(&id) else {
                     return Ok(DiskEvent::Read(id, page));
                 };
-                Ok(DiskEvent::Parts(
-                    id,
-                    if fails { PartsRead::failed() } else { self.image.read_parts(id, page, &requests) },
-                ))
+                let parts =
+                    if fails { PartsRead::failed() } else { self.image.read_parts(id, page, &requests) };
+                let Some(excerpts) = self.wanted_excerpts.remove(&id) else {
+                    return Ok(DiskEvent::Parts(id, parts));
+                };
+                let cut = |excerpt: &Excerpt| {
+                    Some(
+                        excerpt
+                            .cut_from(parts.sound.iter().find(|part| part.fences.contains(&excerpt.from))?),
+                    )
+                };
+                Ok(DiskEvent::Excerpts(id, excerpts.iter().map(cut).collect()))
             }
         }
     }
@@ -601,6 +632,7 @@ impl Disk {
         (self.digests, self.digesting, self.layouts, self.laying_out, self.wanted_encoded) =
             Default::default();
         self.wipe = None;
+        (self.wanted_excerpts, self.scrubbed) = Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
         let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
         let landed_batches = || appends.iter().take(if fits { landed.0 } else { 0 });

@@ -3,6 +3,7 @@
 mod audit;
 mod balance;
 mod bounds;
+mod cold_reads;
 mod copies;
 mod crowding;
 mod cut_off_witness;

@@ -144,6 +144,20 @@ fn sealed_leaves_need_little_memory_even_after_a_restart() -> Result {
 }
 
 #[test]
+fn a_working_machine_seals_old_leaves_slowly_and_the_rest_once_it_has_time() -> Result {
+    let mut stage = Stage::unsealed()?;
+    let unsealed_bytes = stage.metadata_bytes();
+    stage.world.machines().into_iter().for_each(|id| stage.world.tell_busy(id, 0.7));
+    stage.world.hold(Chore::Moves, Duration::ZERO);
+    stage.world.run_for(5 * SECOND)?;
+    assert!(stage.count(Moment::SegmentSealed) > 0 && stage.metadata_bytes() > unsealed_bytes / 2);
+    stage.world.machines().into_iter().for_each(|id| stage.world.tell_busy(id, 0.1));
+    stage.world.run_for(5 * SECOND)?;
+    assert!(stage.metadata_bytes() < unsealed_bytes / 20);
+    stage.finish(RECORDS)
+}
+
+#[test]
 fn a_group_that_is_short_of_memory_seals_during_a_check_only_once_puts_come() -> Result {
     let unsealed_bytes = Stage::unsealed()?.metadata_bytes();
     let mut stage = Stage::filled_within(HOUR, 2 * unsealed_bytes as usize)?;

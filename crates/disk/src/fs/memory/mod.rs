@@ -318,6 +318,8 @@ impl File for MemoryFile {
         inode.is_cached(offset, out.len()) && inode.read(offset, out, true).is_ok()
     }
 
+    fn prefetch(&self, _offset: u64, _len: u64) {}
+
     fn read_device(&self, offset: u64, out: &mut [u8]) -> io::Result<()> {
         self.call(Call::Read, |inode, _| inode.read(offset, out, false))
     }

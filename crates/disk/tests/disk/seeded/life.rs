@@ -14,6 +14,7 @@ use rightlink_tree::{LeafLimits, Point};
 use super::faults::{Caller, Faults, Rule};
 use super::marks::{MARK, WATERMARK};
 use super::{DIR, World};
+use crate::excerpts::is_answer;
 use crate::rig::{mark, noise, page};
 
 /// A disk that has room and is silent for this long is stuck.
@@ -61,6 +62,7 @@ impl Life<'_> {
                 world.oracle.check_start(found);
                 world.has_unrepaired_copy &=
                     !faults.failed().is_empty() || world.is_full || faults.has_died();
+                disk.allow_directories(1000);
                 let mut life = Life { world, disk, notices, faults, unanswered_reads: 0, is_stalled: false };
                 // From format 10 on, the watermark is written beside the log. The first few lives are without that.
                 let is_upgraded = life.world.has_marks && life.world.oracle.submitted >= UPGRADE_AT;
@@ -159,6 +161,7 @@ impl Life<'_> {
         for _ in 0..rng.u8(..6) {
             *last_page += 1;
             write.pages.push((PageId(*last_page), Arc::new(page(*last_page))));
+            write.leaves.extend((*last_page % 6 == 1).then_some(PageId(*last_page)));
             write
                 .segments
                 .extend(segment_limits(PageId(*last_page)).map(|limits| (PageId(*last_page), limits)));
@@ -185,7 +188,9 @@ impl Life<'_> {
         for id in pages.into_iter().take(most) {
             self.disk.submit(match self.world.rng.bool() {
                 true if id.0 % 2 == 0 => DiskRequest::ReadParts(id, some_parts()),
+                true if id.0 % 4 == 1 => DiskRequest::ReadExcerpts(id, vec![some_excerpt(id)]),
                 true => DiskRequest::Read(id),
+                false if id.0 % 5 == 0 => DiskRequest::Scrub(id),
                 false => DiskRequest::Verify(id),
             });
             self.unanswered_reads += 1;
@@ -243,6 +248,12 @@ impl Life<'_> {
                 let expected = segment::parts(&page(id.0), segment_limits(id), &some_parts());
                 self.judge_read(id, parts.damaged.is_empty().then(|| parts == expected))
             }
+            Notice::Disk(Ok(DiskEvent::Excerpts(id, parts))) => {
+                self.judge_read(id, parts.map(|parts| is_answer(&parts[0], &some_excerpt(id), &page(id.0))))
+            }
+            Notice::Disk(Ok(DiskEvent::Scrubbed(id, is_sound))) => {
+                self.judge_read(id, is_sound.then_some(true))
+            }
             Notice::Disk(Ok(DiskEvent::Digested(..) | DiskEvent::Encoded(..) | DiskEvent::LaidOut(..))) => {
                 unreachable!("none is asked for")
             }
@@ -256,6 +267,12 @@ impl Life<'_> {
 /// Every third page is written as a segment.
 fn segment_limits(id: PageId) -> Option<LeafLimits> {
     id.0.is_multiple_of(3).then_some(LeafLimits { records: 20, bytes: usize::MAX })
+}
+
+fn some_excerpt(id: PageId) -> Excerpt {
+    let page = page(id.0);
+    let from = page.iter().nth(page.len() / 2).map(|record| record.key.into()).unwrap_or_default();
+    Excerpt { from, share: Share { records: 5, of: page.len() }, until: None }
 }
 
 fn some_parts() -> Vec<PartRequest> {

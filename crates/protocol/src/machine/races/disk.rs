@@ -59,6 +59,13 @@ impl Disk {
                 Some(DiskEvent::Parts(page, parts.unwrap_or_else(segment::PartsRead::failed)))
             }
             DiskRequest::Wipe(number) => Some(DiskEvent::Wiped(number)),
+            DiskRequest::ReadExcerpts(page, excerpts) => {
+                let whole =
+                    self.pages.get(&page).map(|records| segment::PagePart::whole(records.clone().into()));
+                let cut = |whole| excerpts.iter().map(|excerpt| excerpt.cut_from(&whole)).collect();
+                Some(DiskEvent::Excerpts(page, whole.map(cut)))
+            }
+            DiskRequest::Scrub(page) => Some(DiskEvent::Scrubbed(page, self.pages.contains_key(&page))),
             DiskRequest::ReleaseSetAside => {
                 self.has_set_aside = false;
                 None
@@ -84,6 +91,7 @@ impl Disk {
         match request {
             DiskRequest::Store(_) => self.holds_writes,
             DiskRequest::Read(_) | DiskRequest::ReadParts(..) | DiskRequest::Verify(_) => self.holds_reads,
+            DiskRequest::ReadExcerpts(..) | DiskRequest::Scrub(_) => self.holds_reads,
             DiskRequest::ReadInBackground(_) => self.holds_background_reads,
             _ => false,
         }

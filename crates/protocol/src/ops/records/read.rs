@@ -65,18 +65,22 @@ impl<'a> Reader<'a> {
     /// on disk makes the whole page wait; otherwise the page ends before it.
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
         let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Bytes>);
-        let quiet_since = self.quiet_since;
         let mut leaves_to_skip = EMPTIED_LEAVES_A_PAGE;
+        let (quiet_since, excerpts) = (self.quiet_since, self.pages.excerpts.reads());
         for _ in 0..LEAVES_A_PAGE {
             let (from, to) = rest_of(scan, cursor.as_deref());
             let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
             let until = if scan.reverse { Some(from) } else { to };
-            let (node, fences, records) = match self.part(point, page.max_rows - page.rows.rows(), until) {
-                Ok(part) => part,
-                Err(miss) if cursor.is_none() => return Err(miss),
-                Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
-                Err(_) => break,
-            };
+            let (node, fences, records) =
+                match self.part_or_excerpt(point, page.max_rows - page.rows.rows(), until, true) {
+                    Ok(part) => part,
+                    Err(miss) if cursor.is_none() => return Err(miss),
+                    Err(miss @ Miss::Unread(_)) if patient => {
+                        self.pages.excerpts.keep_after(excerpts);
+                        return Err(miss);
+                    }
+                    Err(_) => break,
+                };
             // Most scans end far beyond the leaf, and need no second search of it.
             let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
             if cursor.is_none()
@@ -136,10 +140,21 @@ impl<'a> Reader<'a> {
         rows: usize,
         until: Option<&[u8]>,
     ) -> Result<(&Node, &Fences, &Arc<Records>), Miss> {
+        self.part_or_excerpt(point, rows, until, false)
+    }
+
+    #[inline]
+    fn part_or_excerpt(
+        &mut self,
+        point: Point<'_>,
+        rows: usize,
+        until: Option<&[u8]>,
+        may_excerpt: bool,
+    ) -> Result<(&Node, &Fences, &Arc<Records>), Miss> {
         if self.view.is_some() {
             return self.part_at_snapshot(point, rows, until);
         }
-        match self.nodes.fetch_part(point, rows, until, self.pages, self.cache) {
+        match self.nodes.fetch_part_or_excerpt(point, rows, until, may_excerpt, self.pages, self.cache) {
             Some((node, read)) if !node.leaving => {
                 read.map(|(fences, records)| (node, fences, records)).map_err(Miss::Unread)
             }

@@ -31,6 +31,10 @@ const MOST_LEAVES_BEHIND: usize = 16_384;
 /// quarter of them, since each costs every replica about a millisecond.
 const SEALS_AT_ONCE: usize = 4;
 const HURRIED_SEALS_AT_ONCE: usize = 16;
+/// A machine whose thread works for more of the time than this seals leaves only a little faster than it makes them. Late uploads
+/// leave all the runs of a young tree ripe at about the same time, and sealing those at once would take several cores.
+const WORKING: f32 = 0.5;
+const SEALED_FOR_EACH_MADE: f32 = 1.5;
 /// A leaf is *busy* for this part of the time that it takes to become cold. It may be at an edge.
 const BUSY_DIVISOR: u32 = 128;
 /// Late uploads warm some leaves of any run. One in so many may be warm.
@@ -92,6 +96,9 @@ pub struct Sealer {
     /// How many leaves the present pass and the one before have left unsealed.
     left: usize,
     left_before: Option<usize>,
+    /// How many more leaves a working machine may seal, and how many were unsealed at the last tick.
+    credit: f32,
+    unsealed: usize,
     /// See [`Sealer::is_behind`].
     is_behind: bool,
     /// While sealing is held, how many records the group had when that began.
@@ -122,6 +129,11 @@ impl Sealer {
         while self.edits.get(1).is_some_and(|&(at, _)| env.now - at >= env.limits.cold_after) {
             self.edits.pop_front();
         }
+        let made = nodes
+            .unsealed_count()
+            .saturating_sub(std::mem::replace(&mut self.unsealed, nodes.unsealed_count()));
+        self.credit =
+            (self.credit + 1.0 + SEALED_FOR_EACH_MADE * made as f32).min(env.limits.segment_leaves as f32);
         self.records_when_held =
             is_held(env).then(|| self.records_when_held.unwrap_or(nodes.total().records));
         let is_hurried = has_room && is_hurried(nodes, env) && self.may_seal(nodes, env);
@@ -168,12 +180,21 @@ impl Sealer {
         let crowded = nodes.crowded().iter().filter_map(|key| nodes.get(key)).find(is_due);
         if let Some(low) = crowded.map(|node| node.fences().low.clone()) {
             self.relieve(&low, nodes, env).map(|command| (low, command))
-        } else if nodes.leaf_count() > env.limits.unsealed_nodes && self.may_seal(nodes, env) {
-            self.next_run(nodes, env).map(|seal| (seal.fences.low.clone(), Command::SealSegment(seal)))
+        } else if nodes.leaf_count() > env.limits.unsealed_nodes
+            && self.may_seal(nodes, env)
+            && self.has_time(nodes, env)
+        {
+            let seal = self.next_run(nodes, env)?;
+            self.credit = self.credit.max(0.0) - seal.nodes as f32;
+            Some((seal.fences.low.clone(), Command::SealSegment(seal)))
         } else {
             self.looks = 0;
             None
         }
+    }
+
+    fn has_time(&self, nodes: &Nodes, env: &Env) -> bool {
+        self.credit > 0.0 || env.load.gauge.burden.busy <= WORKING || is_hurried(nodes, env)
     }
 
     /// A check cannot count the records of segments that are sealed while it reads. So they wait for it, unless memory is

@@ -28,6 +28,11 @@ const LEAST_SHARE: usize = 4;
 const VISITS_A_TRIM: usize = 64;
 /// Some leaves stay, so it takes several visits to make room for a new one.
 const VISITS_AN_ADMISSION: usize = 4;
+/// A full cache takes a leaf for one cold read in so many. So a leaf that is read often soon enters, and those that are read once
+/// push little out. Reading a whole leaf costs about as much as ten excerpts.
+const COLD_READS_AN_ADMISSION: u32 = 64;
+/// The disk may keep pages' directories in memory, up to one part in so many of the cache's size.
+const DIRECTORIES_SHARE: usize = 8;
 /// What a part takes besides its records: its entries here, and its fences.
 const PART_BYTES: usize = 192;
 
@@ -46,6 +51,9 @@ pub struct Cache {
     /// Each with whether it was read since the cache last looked.
     parts: Parts<bool>,
     bytes: usize,
+    /// What leaves keep of their upper pages. That saves a read for far less than an image does, so images give way to it.
+    upper_bytes: usize,
+    cold_reads: u32,
     /// As the operator set it, for all the node's shards together.
     node_size: usize,
     shards: usize,
@@ -66,6 +74,8 @@ impl Cache {
             queue: VecDeque::new(),
             parts: Parts::default(),
             bytes: 0,
+            upper_bytes: 0,
+            cold_reads: 0,
             node_size: size,
             shards: 1,
             measured_bytes: None,
@@ -78,7 +88,28 @@ impl Cache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes + self.upper_bytes
+    }
+
+    /// Takes the memory of the upper pages that the machine's leaves keep.
+    pub fn handle_uppers(&mut self, bytes: usize) {
+        self.upper_bytes = bytes;
+    }
+
+    /// They may take no more than the share that the cache always has, since they give way slowly.
+    pub fn has_room_for_uppers(&self) -> bool {
+        self.upper_bytes < (self.size() / LEAST_SHARE).min(self.limit() / 2)
+    }
+
+    /// Returns how much memory the disk may use for pages' directories. It is measured among the other uses.
+    pub fn room_for_directories(&self) -> usize {
+        (self.size() / DIRECTORIES_SHARE).min(self.spare_bytes() / 2)
+    }
+
+    /// Says whether a read that could do with an excerpt should bring its whole leaf into the cache.
+    pub fn admits_cold_leaf(&mut self) -> bool {
+        self.cold_reads = (self.cold_reads + 1) % COLD_READS_AN_ADMISSION;
+        self.cold_reads == 0 || self.bytes < self.limit_of_images() - self.limit_of_images() / 8
     }
 
     /// Makes this the cache of one of so many shards, and returns that shard's part of the `node`'s limits.
@@ -108,7 +139,7 @@ impl Cache {
 
     /// `in_use` is this shard's part of the memory of the process, its cache included.
     pub fn handle_memory(&mut self, in_use: usize) {
-        self.measured_bytes = Some(in_use.saturating_sub(self.bytes));
+        self.measured_bytes = Some(in_use.saturating_sub(self.bytes()));
     }
 
     /// Takes the size of the log that is not synced yet.
@@ -141,11 +172,15 @@ impl Cache {
 
     pub fn unused_bytes(&self) -> isize {
         // No computer has so much, and the shards' sum must not overflow.
-        self.own_limit().min(1 << 50) as isize - self.bytes as isize
+        self.own_limit().min(1 << 50) as isize - self.bytes() as isize
     }
 
     pub fn handle_unused_elsewhere(&mut self, bytes: usize) {
         self.unused_elsewhere = bytes;
+    }
+
+    fn limit_of_images(&self) -> usize {
+        self.limit() - self.upper_bytes.min(self.limit() / 2)
     }
 
     /// Returns how much more the other uses of memory could take if the cache gave up all that it can.
@@ -239,7 +274,7 @@ impl Cache {
     /// Calls `evict` on some of the oldest leaves, unless all fit. It returns the memory of one that stays.
     pub fn trim(&mut self, mut evict: impl FnMut(GroupId, &Key) -> Option<usize>) {
         for _ in 0..VISITS_A_TRIM + VISITS_AN_ADMISSION * self.admitted_since_trim {
-            if self.bytes <= self.limit() {
+            if self.bytes <= self.limit_of_images() {
                 break;
             }
             let (holder, low, bytes) = self.queue.pop_front().expect("the bytes belong to entries");

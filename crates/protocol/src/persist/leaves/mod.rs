@@ -2,6 +2,7 @@
 
 pub(crate) mod cache;
 mod encoded;
+mod excerpts;
 pub(crate) mod filter;
 mod hang;
 pub(crate) mod pages;

@@ -9,6 +9,7 @@ use rightlink_tree::{Fences, Key, LeafLimits, Point, Records, Revision};
 use smallvec::SmallVec;
 
 use super::encoded::EncodedPages;
+use super::excerpts::Excerpts;
 use super::filter::KeyFilter;
 use super::hang::Hang;
 use super::parts::ArrivedParts;
@@ -93,6 +94,9 @@ pub struct Pages {
     pub layouts_lag_until: Time,
     /// Until then, some replica counts as having a long queue of leaves to tidy.
     pub tidying_lags_until: Time,
+    /// Whether the cache has room for more leaves' upper pages.
+    pub keeps_uppers: bool,
+    pub excerpts: Excerpts,
     last_id: u64,
     released: Arc<Mutex<Vec<PageId>>>,
     /// Saved and not yet durable, with their sizes in `unstored_bytes`.
@@ -101,6 +105,7 @@ pub struct Pages {
     unsubmitted: Vec<PageId>,
     unsubmitted_bytes: usize,
     unsubmitted_segments: Vec<PageId>,
+    unsubmitted_leaves: BTreeSet<PageId>,
     encoded: EncodedPages,
     /// How much of all that is unsubmitted was copied from another replica.
     copied_bytes: usize,
@@ -190,6 +195,13 @@ impl Pages {
 
     pub fn set_leaf_limits(&mut self, limits: LeafLimits) {
         self.leaf_limits = Some(limits);
+    }
+
+    /// Saves a page that is all of a leaf.
+    pub fn save_leaf(&mut self, records: Arc<Records>) -> Page {
+        let page = self.save(records);
+        self.unsubmitted_leaves.insert(page.id());
+        page
     }
 
     /// Saves a page whose leaves can be read one at a time.
@@ -299,6 +311,20 @@ impl Pages {
         Err(Unread::Reading(id))
     }
 
+    /// Whether the part of a page that covers `point` is at hand, or some part of it is about to be asked for.
+    pub fn has_part(&mut self, id: PageId, point: Point<'_>) -> bool {
+        self.arrived.contains_key(&id)
+            || self.unstored.contains_key(&id)
+            || self.wanted_parts.contains_key(&id)
+            || self.arrived_parts.covers(id, point)
+    }
+
+    /// Whether the last read of any of these pages has failed, or hangs.
+    pub fn is_any_unsound(&self, mut ids: impl Iterator<Item = PageId>) -> bool {
+        !(self.damaged.is_empty() && self.stuck.is_empty())
+            && ids.any(|id| self.damaged.contains(&id) || self.stuck.contains_key(&id))
+    }
+
     /// Returns the fences of the part at `point` of a damaged page, if that part is known to be unreadable.
     pub fn damaged_part(&self, id: PageId, point: Point<'_>) -> Option<Fences> {
         let known =
@@ -406,10 +432,19 @@ impl Pages {
         self.deferred.get(&id).is_some_and(|read| read.is_awaited)
     }
 
-    /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
+    /// Has the page read from the device, to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
+        self.verify_by(DiskRequest::Verify, id);
+    }
+
+    /// Does the same for a page whose records nobody wants.
+    pub fn scrub(&mut self, id: PageId) {
+        self.verify_by(DiskRequest::Scrub, id);
+    }
+
+    fn verify_by(&mut self, read: fn(PageId) -> DiskRequest, id: PageId) {
         if !self.unstored.contains_key(&id) && !self.is_damaged(id) {
-            self.begin_read(id, 0, DiskRequest::Verify);
+            self.begin_read(id, 0, read);
         }
     }
 
@@ -592,11 +627,30 @@ impl Pages {
 
     /// Does the same for a page that was read as it is encoded.
     pub fn handle_encoded(&mut self, now: Time, id: PageId, page: Option<Bytes>) -> bool {
+        let is_sound = page.is_some();
+        self.arrived_encoded.extend(page.map(|page| (id, (page, now))));
+        self.handle_checked(now, id, is_sound)
+    }
+
+    /// Does the same for excerpts.
+    pub fn handle_excerpts(&mut self, now: Time, id: PageId, parts: Option<Vec<PagePart>>) -> bool {
+        let is_sound = parts.is_some();
+        parts.into_iter().for_each(|parts| self.excerpts.handle_read(id, parts, now));
+        self.handle_checked(now, id, is_sound)
+    }
+
+    /// Does the same for a page that was scrubbed.
+    pub fn handle_scrubbed(&mut self, now: Time, id: PageId, is_sound: bool) -> bool {
+        if is_sound {
+            self.damaged.remove(&id);
+        }
+        self.handle_checked(now, id, is_sound)
+    }
+
+    fn handle_checked(&mut self, now: Time, id: PageId, is_sound: bool) -> bool {
         self.end_read(now, id);
-        let Some(page) = page else { return self.note_damage(id) };
-        self.failed_reads = self.failed_reads.saturating_sub(1);
-        self.arrived_encoded.insert(id, (page, now));
-        false
+        self.failed_reads = self.failed_reads.saturating_sub(is_sound.into());
+        !is_sound && self.note_damage(id)
     }
 
     /// Does the same for a read of some parts. That those are sound does not show that the page is.
@@ -670,6 +724,7 @@ impl Pages {
         self.arrived_encoded.retain(|_, (_, at)| now - *at < UNCLAIMED);
         self.damaged_parts.retain(|id, _| self.damaged.contains(id));
         self.arrived_parts.retain(|at| now - at < UNCLAIMED);
+        self.excerpts.retain(|at| now - at < UNCLAIMED);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;
             self.retry_damaged();
@@ -737,6 +792,7 @@ impl Pages {
         ids.extend(write.encoded.iter().map(|&(id, _)| id));
         let limits = self.leaf_limits();
         write.segments = self.unsubmitted_segments.drain(..).map(|id| (id, limits)).collect();
+        write.leaves = std::mem::take(&mut self.unsubmitted_leaves);
         // The disk writes whole blocks, and small pages share them only if they come together.
         write.pages.sort_by_key(|(_, records)| records.bytes());
         if write.covers.is_some() || planted!(FreePageEarly) {
@@ -747,6 +803,7 @@ impl Pages {
                     || self.stuck.contains_key(id)
                     || !self.is_stored(*id)
                     || self.wanted_parts.contains_key(id)
+                    || self.excerpts.is_wanted(*id)
             };
             write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
             self.filter_bytes -= write
@@ -778,6 +835,11 @@ impl Pages {
                 }
             }
         }
+        while let Some((id, excerpts)) = self.excerpts.pop_wanted() {
+            let bytes = excerpts.len() * self.leaf_limits().bytes;
+            self.begin_read(id, bytes, |id| DiskRequest::ReadExcerpts(id, excerpts));
+        }
+        self.excerpts.end_poll();
         // Large reads are limited by the tick. Small ones are not, so their pages cannot wait for it to be dropped.
         if self.arrived_growth_bytes > self.read_allowance() {
             self.shed(self.spare_bytes / 4, |page, _| page.bytes() < LARGE_BYTES);

@@ -17,6 +17,8 @@ pub struct Parts<T>(pub BTreeMap<(PageId, Key), (PagePart, T)>);
 
 impl<T> Parts<T> {
     pub fn covering(&mut self, page: PageId, point: Point<'_>) -> Option<&mut (PagePart, T)> {
+        // A long key takes an allocation.
+        self.0.range((page, Key::first())..).next().filter(|((of, _), _)| *of == page)?;
         let end = match point {
             Point::At(key) => Bound::Included((page, key.into())),
             Point::Below(key) => Bound::Excluded((page, key.into())),
@@ -55,6 +57,10 @@ impl ArrivedParts {
         self.take(page, &part.fences.low);
         self.bytes += part.records.memory();
         self.parts.insert(page, part, now);
+    }
+
+    pub fn covers(&mut self, page: PageId, point: Point<'_>) -> bool {
+        self.parts.covering(page, point).is_some()
     }
 
     /// Returns the part that covers `point`, and notes that it is still wanted.

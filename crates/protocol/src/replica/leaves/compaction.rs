@@ -32,6 +32,8 @@ const LONG_QUEUE_LASTS: Duration = Duration::from_millis(500);
 const MAX_UNTIDY: usize = 1 << 16;
 /// Among how many leaves one tick looks for those that are missing from the queue.
 const LOOKS_A_TICK: usize = 4096;
+/// While the cache has no room for more upper pages, so many leaves drop theirs in each tick.
+const FORGOTTEN_A_TICK: usize = 256;
 
 pub struct LeafCompactor {
     /// Their low keys.
@@ -46,6 +48,8 @@ pub struct LeafCompactor {
     has_missed_some: bool,
     /// How far the look for those has come, if it is under way.
     looking_from: Option<Key>,
+    /// The leaves that drop their upper pages next begin here.
+    forgetting_from: Key,
 }
 
 impl Default for LeafCompactor {
@@ -57,6 +61,7 @@ impl Default for LeafCompactor {
             too_large: BTreeMap::new(),
             has_missed_some: true,
             looking_from: None,
+            forgetting_from: Key::first(),
         }
     }
 }
@@ -69,7 +74,10 @@ impl LeafCompactor {
     }
 
     /// Queues the segments that fit by now, and goes on with the look for leaves that are missing from the queue.
-    pub fn tick(&mut self, nodes: &Nodes, env: &Env) {
+    pub fn tick(&mut self, nodes: &mut Nodes, env: &Env) {
+        if !env.storage.pages.keeps_uppers && nodes.upper_bytes() > 0 {
+            self.forgetting_from = nodes.forget_uppers(&self.forgetting_from, FORGOTTEN_A_TICK);
+        }
         self.too_large.retain(|low, bytes| {
             let fits = env.storage.log.room.fits_page(*bytes);
             self.untidy.extend(fits.then(|| low.clone()));

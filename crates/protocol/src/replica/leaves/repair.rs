@@ -113,7 +113,7 @@ impl PageRepair {
             self.look(&verified, usize::MAX, core, env);
         }
         self.recount.tick(&mut core.state, &mut self.tidier, env);
-        self.tidier.tick(&core.state.nodes, env);
+        self.tidier.tick(&mut core.state.nodes, env);
         self.past_sweep.tick(&mut core.state, env);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.

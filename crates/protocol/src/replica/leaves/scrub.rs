@@ -7,7 +7,7 @@ use rightlink_tree::{Fences, High, Key, Level};
 use super::repair::{MEND_BYTES_A_TICK, MENDS_A_TICK};
 use crate::Time;
 use crate::env::Env;
-use crate::persist::Unread;
+use crate::persist::{Pages, Unread};
 use crate::replica::Core;
 use crate::storage::PageId;
 
@@ -79,11 +79,13 @@ impl Scrub {
             true => (ALARMED_SCRUBS_A_TICK, 2 * MEND_BYTES_A_TICK),
             false => (SCRUBS_A_TICK, SCRUB_BYTES_A_TICK),
         };
+        // Beside damage, the records of the sound pages are wanted next, to put their leaves together.
+        let read = if self.is_hurried { Pages::verify } else { Pages::scrub };
         let (mut bytes, mut last) = (0, None);
         for (leaf, past) in leaves.by_ref().take(most).filter_map(|node| Some((node.leaf()?, &node.ext.past)))
         {
             let pages = leaf.pages().chain(past.pages());
-            last = pages.inspect(|&page| env.storage.pages.verify(page)).last().or(last);
+            last = pages.inspect(|&page| read(&mut env.storage.pages, page)).last().or(last);
             bytes += leaf.size().bytes + past.bytes();
             if bytes >= most_bytes {
                 break;

@@ -5,6 +5,7 @@
 //! cold leaf that splits share its pages. So a slow or damaged page never holds up a group's log, and a late
 //! upload costs a small page rather than a rewritten leaf.
 
+mod excerpt;
 mod layout;
 mod mend;
 mod recount;
@@ -16,6 +17,7 @@ use rightlink_tree::{Fences, Key, Point, Record, Records};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::excerpt::FirstRows;
 pub use self::layout::{EncodedSegment, PendingLayout};
 use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
@@ -28,6 +30,8 @@ use crate::storage::{PageId, Size, Stack};
 const MAX_LAYERS: usize = 4;
 /// A disk frees only whole sectors, so no leaf is written again for less than this of deleted records.
 const HOLLOW_BYTES: usize = 4 << 10;
+/// A leaf that is not in memory keeps its upper pages there while they hold no more than this. Each save writes them again.
+const KEPT_UPPER_BYTES: usize = 4 << 10;
 /// No leaf stays whole once it has taken in this much.
 const SPLITTING_BYTES: usize = 96 << 10;
 /// A busy edge takes in several leaves' worth while its split is being committed.
@@ -40,7 +44,8 @@ pub struct Leaf {
     /// The *patch*: changes that are in no layer yet.
     ///
     /// If `is_upper`, there is no patch, and this is what all the layers above the first hold. The next patch starts from it and
-    /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
+    /// replaces them, so that late uploads do not pile up. It outlasts the image if it is small, and a read then needs only the
+    /// first page.
     changes: Option<Arc<Records>>,
     is_upper: bool,
     /// The layers and the patch, combined.
@@ -117,6 +122,15 @@ impl Layer<Page> {
     }
 }
 
+/// Returns the records of these layers' pages, which must be at hand.
+fn take_pages(layers: &[Layer<Page>], pages: &mut Pages) -> Vec<Arc<Records>> {
+    let read = |layer: &Layer<Page>| match layer.clip {
+        Some(_) if layer.page.is_shared() => pages.share(layer.page.id()),
+        _ => pages.take(layer.page.id()),
+    };
+    layers.iter().map(read).collect()
+}
+
 /// Returns the records and the bytes as a leaf keeps them.
 fn narrowed(size: Size) -> (u32, u32) {
     [size.records, size.bytes].map(|number| u32::try_from(number).unwrap_or(u32::MAX)).into()
@@ -178,6 +192,30 @@ impl Leaf {
         }
     }
 
+    /// Says whether these changes are few enough to stay in memory as all that lies above the first page.
+    fn is_small_upper(&self, changes: &Records) -> bool {
+        changes.bytes() <= if self.is_segment { segment::LATE_BYTES } else { KEPT_UPPER_BYTES }
+    }
+
+    /// Drops the upper pages from the memory of a leaf that has no image, unless they are small and there `is_room`.
+    pub(crate) fn forget_upper_unless_kept(&mut self, is_room: bool) {
+        let is_kept = is_room && self.changes.as_ref().is_some_and(|upper| self.is_small_upper(upper));
+        if self.image.is_none() && !is_kept {
+            self.forget_upper();
+        }
+    }
+
+    /// Returns the memory of the upper pages that it keeps.
+    #[inline]
+    pub fn upper_bytes(&self) -> usize {
+        self.changes.as_ref().filter(|_| self.is_upper).map_or(0, |upper| upper.memory())
+    }
+
+    /// Returns the layers that lie beneath `changes`.
+    fn lower_layers(&self) -> &[Layer<Page>] {
+        if self.is_upper { &self.layers[..1] } else { &self.layers }
+    }
+
     /// Whether something else holds one of its pages, as a clone of the leaf does.
     pub fn shares_a_page(&self) -> bool {
         self.layers.iter().any(|layer| layer.page.is_shared())
@@ -204,15 +242,6 @@ impl Leaf {
     fn stack_of<P>(&self, pages: impl IntoIterator<Item = P>) -> Stack<P> {
         let clips = self.layers.iter().map(|layer| layer.clip.clone());
         Stack { pages: pages.into_iter().zip(clips).collect(), patch: self.patch().cloned() }
-    }
-
-    /// Returns the records of its pages, which must be at hand.
-    fn take_pages(&self, pages: &mut Pages) -> Vec<Arc<Records>> {
-        let read = |layer: &Layer<Page>| match layer.clip {
-            Some(_) if layer.page.is_shared() => pages.share(layer.page.id()),
-            _ => pages.take(layer.page.id()),
-        };
-        self.layers.iter().map(read).collect()
     }
 
     pub fn write(&mut self, change: Record<'_>) {
@@ -289,24 +318,32 @@ impl Leaf {
     }
 
     pub fn uncache(&mut self) {
+        self.drop_image(false);
+    }
+
+    /// Does the same, but keeps small upper pages if there `is_room`.
+    pub(crate) fn drop_image(&mut self, is_room: bool) {
         if !self.layers.is_empty() {
             self.image = None;
-            self.forget_upper();
+            self.forget_upper_unless_kept(is_room);
         }
     }
 
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
     pub fn request_pages(&self, pages: &mut Pages) -> Result<(), Unread> {
-        if self.image.is_some() { Ok(()) } else { pages.request_sized(self.pages(), self.size().bytes) }
+        if self.image.is_some() {
+            return Ok(());
+        }
+        pages.request_sized(self.lower_layers().iter().map(|layer| layer.page.id()), self.size().bytes)
     }
 
     /// The leaf's records, or what they are waiting for.
     pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
         self.request_pages(pages)?;
         if self.image.is_none() {
-            let pages = self.take_pages(pages);
+            let mut pages = take_pages(self.lower_layers(), pages);
             if pages.len() > 1 && !self.is_clipped() {
-                self.gather_upper(&pages[1..]);
+                self.gather_upper(&pages.split_off(1));
             }
             let image = self.combine(pages);
             (self.records, self.bytes) = narrowed(Size::of(&image));
@@ -326,10 +363,13 @@ impl Leaf {
         (self.changes, self.is_upper) = (Some(upper), true);
         if has_patch {
             self.reopen_upper();
+            if self.is_segment {
+                self.note_crowding();
+            }
         }
     }
 
-    /// Lays the patch over `pages`, which are those of the layers.
+    /// Lays the changes over `pages`, which are those of the lower layers.
     fn combine(&self, pages: Vec<Arc<Records>>) -> Arc<Records> {
         if self.is_segment && !self.is_laid_out() {
             return self.stack_of(pages).combine();
@@ -338,7 +378,7 @@ impl Leaf {
             Some(clip) => Arc::new(page.clip(clip)),
             None => page,
         });
-        let mut stack = clipped.chain(self.patch().cloned()).peekable();
+        let mut stack = clipped.chain(self.changes.clone()).peekable();
         // A patch can end up at the bottom, when a split leaves it nothing to lie on.
         let mut image = stack.next_if(|page| !page.has_deletions()).unwrap_or_default();
         for changes in stack {
@@ -464,8 +504,12 @@ impl Leaf {
                 let Size { records: left, bytes } = self.size();
                 self.is_crowded |= tombstones > left / 4 && tombstones * bytes / left.max(1) >= HOLLOW_BYTES;
             }
-            let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
-            (self.changes, self.is_upper) = (is_all_upper.then(|| records.clone()), is_all_upper);
+            let is_small = pages.keeps_uppers && self.is_small_upper(&records);
+            self.is_upper =
+                self.layers.len() == 1 && !self.is_clipped() && (is_small || self.image.is_some());
+            // A patch has room to grow, which a small one would keep for long.
+            let kept = || if is_small { Arc::new(records.clip(&Fences::all())) } else { records.clone() };
+            self.changes = self.is_upper.then(kept);
             // The parts of a leaf on disk inherit every page that may have keys of theirs. A busy edge would gather all that it
             // has ever written, and pass them on at each split.
             let will_be_shared =
@@ -474,7 +518,8 @@ impl Leaf {
                 let (first, last) = (records.at(0), records.at(records.len() - 1));
                 Box::new(Fences::new(first.key, Some(&Key::after(last.key))))
             });
-            let (filter, page) = (self.is_segment.then(|| KeyFilter::of(&records)), pages.save(records));
+            let filter = self.is_segment.then(|| KeyFilter::of(&records));
+            let page = if self.layers.is_empty() { pages.save_leaf(records) } else { pages.save(records) };
             filter.into_iter().for_each(|filter| pages.set_filter(page.id(), filter));
             self.layers.push(Layer { page, clip, as_of: changed_at });
         }
@@ -496,10 +541,10 @@ impl Leaf {
     }
 
     /// Drops the image unless it was read lately or is the only copy. Returns its memory if it stays cached.
-    pub fn evict(&mut self) -> Option<usize> {
+    pub fn evict(&mut self, keeps_upper: bool) -> Option<usize> {
         self.cached = 0;
         if !std::mem::take(&mut self.used) {
-            self.uncache();
+            self.drop_image(keeps_upper);
         }
         self.offer_to_cache()
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
 
+use super::leaf::FirstRows;
 use super::level::{LevelNodes, Slot};
 use super::view::{View, Views};
 use crate::base::coverage::Coverage;
@@ -32,6 +33,9 @@ pub type NodeKey = (Level, Key);
 
 /// How far a node is beyond its limit: the number of times that it has doubled since. The fullest come first.
 pub type Excess = Reverse<u8>;
+
+/// A node, and some of its records with their fences once they have been read.
+type FetchedPart<'a> = Option<(&'a Node, Result<(&'a Fences, &'a Arc<Records>), Unread>)>;
 
 pub struct Nodes {
     group: GroupId,
@@ -65,6 +69,7 @@ struct Indexes {
     /// The leaves in segments, beyond one in each.
     further_leaves: usize,
     metadata_bytes: usize,
+    upper_bytes: usize,
     overfull: BTreeSet<(Excess, NodeKey)>,
     sparse: BTreeSet<NodeKey>,
     crowded: BTreeSet<NodeKey>,
@@ -81,6 +86,7 @@ struct Entry {
     size: Size,
     further_leaves: usize,
     metadata_bytes: usize,
+    upper_bytes: usize,
     needs: Needs,
 }
 
@@ -103,6 +109,7 @@ impl Nodes {
             segments: 0,
             further_leaves: 0,
             metadata_bytes: 0,
+            upper_bytes: 0,
             overfull: BTreeSet::new(),
             sparse: BTreeSet::new(),
             crowded: BTreeSet::new(),
@@ -263,6 +270,11 @@ impl Nodes {
         self.index.metadata_bytes
     }
 
+    /// The sum of [`Leaf::upper_bytes`] over the same.
+    pub fn upper_bytes(&self) -> usize {
+        self.index.upper_bytes
+    }
+
     /// The nodes that seem too large. The size of a leaf on disk is only an estimate.
     pub fn overfull(&self) -> &BTreeSet<(Excess, NodeKey)> {
         &self.index.overfull
@@ -400,7 +412,6 @@ impl Nodes {
     /// Does as [`Nodes::fetch`], but reads only one leaf of a segment, and returns the fences of what it has read. The disk
     /// also reads ahead for a scan of so many `rows`, `until` the key at which that ends.
     #[inline]
-    #[expect(clippy::type_complexity, reason = "it is that of `fetch`, with fences")]
     pub fn fetch_part(
         &mut self,
         point: Point<'_>,
@@ -408,8 +419,34 @@ impl Nodes {
         until: Option<&[u8]>,
         pages: &mut Pages,
         cache: &mut Cache,
-    ) -> Option<(&Node, Result<(&Fences, &Arc<Records>), Unread>)> {
+    ) -> FetchedPart<'_> {
+        self.fetch_part_or_excerpt(point, rows, until, false, pages, cache)
+    }
+
+    /// Does the same, but if it `may_excerpt`, the part may have only those rows and begin at `point`. That is far cheaper for a
+    /// cold leaf. Such a part is at hand only until the end of the poll.
+    #[inline]
+    pub fn fetch_part_or_excerpt(
+        &mut self,
+        point: Point<'_>,
+        rows: usize,
+        until: Option<&[u8]>,
+        may_excerpt: bool,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> FetchedPart<'_> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
+        if let (true, Point::At(from)) = (may_excerpt && node.leaf_mut().image().is_none(), point) {
+            let rows = FirstRows { from, count: rows, until };
+            let excerpt = |node: &mut Node| match &mut node.body {
+                Body::Leaf(leaf) => leaf.excerpt_for_rows(&node.header.fences, rows, pages, cache),
+                Body::Interior(_) => None,
+            };
+            if let Some(read) = self.index.track(node, excerpt) {
+                let read = read.map(|part| self.opened = part);
+                return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
+            }
+        }
         if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
             let Size { records, bytes } = leaf.size();
             let share = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
@@ -423,7 +460,8 @@ impl Nodes {
         Some((node, fetched.map(|()| (node.fences(), image.expect("just fetched")))))
     }
 
-    /// Does as [`Nodes::fetch`] for the sake of one key. What the records hold for any other key is undefined.
+    /// Does as [`Nodes::fetch`] for the sake of one key. What the records hold for any other key is undefined. They may be
+    /// an excerpt, which is at hand only until the end of the poll.
     #[inline]
     pub fn fetch_key(
         &mut self,
@@ -432,6 +470,13 @@ impl Nodes {
         cache: &mut Cache,
     ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, Point::At(key))?.node;
+        if node.leaf_mut().image().is_none()
+            && let Some(read) =
+                self.index.track(node, |node| node.leaf_mut().excerpt_for_key(key, pages, cache))
+        {
+            let read = read.map(|records| self.opened.records = records);
+            return Some((node, read.map(|()| &self.opened.records)));
+        }
         if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
             let read = leaf.read_key(key, pages, cache).map(|records| self.opened.records = records);
             return Some((node, read.map(|()| &self.opened.records)));
@@ -447,8 +492,10 @@ impl Nodes {
         let (sealed, changed_at) = (slot.node.ext.sealed, slot.node.changed_at);
         self.index.track(&mut slot.node, |node| node.leaf_mut().tidy_segment(sealed, changed_at, pages))?;
         self.index.mark_unsaved(slot);
-        self.index.track(&mut slot.node, |node| node.save_leaf(pages));
-        slot.node.leaf_mut().uncache();
+        self.index.track(&mut slot.node, |node| {
+            node.save_leaf(pages);
+            node.leaf_mut().drop_image(pages.keeps_uppers);
+        });
         Ok(())
     }
 
@@ -470,8 +517,24 @@ impl Nodes {
     }
 
     /// See [`Leaf::evict`].
-    pub fn evict(&mut self, low: &Key) -> Option<usize> {
-        self.levels.first_mut()?.slots.get_mut(low)?.node.leaf_mut().evict()
+    pub fn evict(&mut self, low: &Key, keeps_upper: bool) -> Option<usize> {
+        let node = &mut self.levels.first_mut()?.slots.get_mut(low)?.node;
+        self.index.track(node, |node| node.leaf_mut().evict(keeps_upper))
+    }
+
+    /// Has at most so many leaves `from` a key on drop the upper pages that they keep, and returns where to go on.
+    pub fn forget_uppers(&mut self, from: &Key, most: usize) -> Key {
+        let mut leaves = self.overlapping(Level::LEAF, &Fences::new(from, None));
+        let keeping =
+            leaves.by_ref().take(most).filter(|node| node.leaf().is_some_and(|leaf| leaf.upper_bytes() > 0));
+        let lows = Vec::from_iter(keeping.map(|node| node.fences().low.clone()));
+        let next = leaves.next().map_or_else(Key::first, |node| node.fences().low.clone());
+        drop(leaves);
+        for low in lows {
+            let node = &mut self.levels[0].slots.get_mut(&low).expect("it was just seen").node;
+            self.index.track(node, |node| node.leaf_mut().forget_upper_unless_kept(false));
+        }
+        next
     }
 
     /// Visits each node that changed since it was last visited, with `None` for one that was removed.
@@ -608,7 +671,8 @@ impl Indexes {
             && (size.bytes > GIANT_SEGMENT_BYTES || node.leaf().is_some_and(Leaf::is_crowded));
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any(), has_past };
         let further_leaves = node.further_leaves(size, self.leaf_limits);
-        Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), needs }
+        let upper_bytes = node.leaf().map_or(0, Leaf::upper_bytes);
+        Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), upper_bytes, needs }
     }
 
     #[inline(always)]
@@ -634,6 +698,7 @@ impl Indexes {
         }
         self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
         self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
+        self.upper_bytes = self.upper_bytes + after.upper_bytes - before.upper_bytes;
         if before.needs != after.needs {
             self.reindex(node, before.needs, after.needs);
         }

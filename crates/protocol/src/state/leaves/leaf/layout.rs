@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Records, Revision};
 use serde::{Deserialize, Serialize};
 
-use super::{Layer, Leaf, narrowed};
+use super::{Layer, Leaf, narrowed, take_pages};
 use crate::Index;
 use crate::persist::{KeyFilter, Page, Pages, Unread};
 use crate::storage::segment::Layout;
@@ -55,7 +55,7 @@ impl Leaf {
     ) -> Result<PendingLayout, Unread> {
         assert!(self.patch().is_none(), "a patch would stay above the new page");
         pages.request(self.pages())?;
-        let stack = self.stack_of(self.take_pages(pages));
+        let stack = self.stack_of(take_pages(&self.layers, pages));
         Ok(PendingLayout {
             page: pages.lay_out(stack, self.size().bytes, sealed),
             replaces: self.layers.iter().map(|layer| layer.map_page(Page::id)).collect(),

@@ -1,6 +1,6 @@
 //! Reading a stack of pages to learn what its upper ones have replaced.
 
-use super::{HOLLOW_BYTES, Leaf, narrowed};
+use super::{HOLLOW_BYTES, Leaf, narrowed, take_pages};
 use crate::persist::Pages;
 use crate::storage::Size;
 
@@ -13,7 +13,7 @@ impl Leaf {
     /// Makes the size exact, from pages that must be at hand and do not enter the cache. If over a fifth of what they hold has
     /// been replaced, the leaf becomes [hollow](Leaf::is_hollow), or the segment crowded.
     pub(crate) fn recount(&mut self, pages: &mut Pages) {
-        let stack = self.stack_of(self.take_pages(pages));
+        let stack = self.stack_of(take_pages(&self.layers, pages));
         let read_bytes = stack.pages.iter().map(|(page, _)| page.bytes()).sum::<usize>();
         let size = self.image.as_deref().map_or_else(|| Size::of(&stack.combine()), Size::of);
         (self.records, self.bytes) = narrowed(size);

@@ -16,7 +16,7 @@ use crate::storage::segment::{self, PagePart, ReadAhead};
 use crate::storage::{Size, overlay};
 
 /// Every cold read of a segment reads its late records too. With more of them than this, it is *crowded*.
-const LATE_BYTES: usize = 16 << 10;
+pub(super) const LATE_BYTES: usize = 16 << 10;
 /// A part that has to be combined from several pages holds about this much of any one, at most.
 const COMBINED_BYTES: usize = 64 << 10;
 
@@ -130,8 +130,9 @@ impl Leaf {
         cache: &mut Cache,
     ) -> Result<Records, Unread> {
         // Only the first page has a directory, so any one part of the others is all of them.
-        let parts = parts_at(self.layers[1..].iter(), Point::End, ReadAhead::default(), pages, cache)?;
-        let stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        let parts =
+            parts_at(self.lower_layers()[1..].iter(), Point::End, ReadAhead::default(), pages, cache)?;
+        let stack = parts.iter().map(|(_, part)| &part.records).chain(&self.changes);
         Ok(overlay(stack.map(|page| (&**page, None)), with_deletions))
     }
 
@@ -145,11 +146,11 @@ impl Leaf {
         pages: &mut Pages,
         cache: &mut Cache,
     ) -> Result<PagePart, Unread> {
-        let parts =
-            parts_at(self.layers.iter().filter(|layer| layer.covers(point)), point, ahead, pages, cache)?;
+        let layers = self.lower_layers().iter().filter(|layer| layer.covers(point));
+        let parts = parts_at(layers, point, ahead, pages, cache)?;
         let mut fences = self.same_pages_around(point, fences);
         parts.iter().for_each(|(_, part)| narrow(&mut fences, &part.fences));
-        let stack = || parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        let stack = || parts.iter().map(|(_, part)| &part.records).chain(&self.changes);
         if let Some((Layer { clip: None, .. }, first)) = parts.first().filter(|_| self.is_laid_out())
             && first.records.within(&fences).len() == first.records.len()
             && stack().skip(1).all(|late| late.within(&fences).len() == 0)
@@ -172,9 +173,9 @@ impl Leaf {
         let may_hold = |layer: &&Layer<Page>| {
             layer.covers(Point::At(key)) && pages.filter(layer.page.id()).is_none_or(|keys| keys.passes(key))
         };
-        let layers: SmallVec<[_; 2]> = self.layers.iter().filter(may_hold).collect();
+        let layers: SmallVec<[_; 2]> = self.lower_layers().iter().filter(may_hold).collect();
         let parts = parts_at(layers.into_iter(), Point::At(key), ReadAhead::default(), pages, cache)?;
-        let mut stack = parts.iter().map(|(_, part)| &part.records).chain(self.patch());
+        let mut stack = parts.iter().map(|(_, part)| &part.records).chain(&self.changes);
         let newest = stack.rfind(|records| records.get(key).is_some());
         Ok(newest
             .filter(|records| records.get(key).is_some_and(|record| record.value.is_some()))

@@ -1,0 +1,55 @@
+# A cold read is one small trip to the disk
+
+## The problem
+
+Every run of over 40 s passed 10 ms, and [at full size](where-the-time-goes.md) the readers took 9 of the nodes' 52 cores. `tools/measure-age` shows why. In the standard workload 7% of the operations read a record of any age,
+and one insert in a hundred is late. So a leaf comes to have 2.5 late records, each in a page of its own, and a cold read took all of those and unpacked the whole leaf. It then pushed another leaf out of the cache.
+
+The floor is what the kernel needs. These are one run each of 2,048 reads from Python, on a busy Xeon, in µs of processor time for a read:
+
+| | 4 KiB | 28 KiB, which is a leaf |
+|---|---|---|
+| From the system's cache | 2.3 | 10 |
+| From the device, waiting for each | 20 | 32 |
+| From the device, starting 16 and then waiting | 6.4 | 22 |
+
+So the bytes, the trips and the waits each matter about as much as the unpacking does.
+
+## What we built
+
+| Change | Why |
+|---|---|
+| **A leaf keeps its upper pages in memory** after its image has gone, up to 4 KiB, or 16 for a segment. The next late write replaces them | A few hundred bytes save a trip, where an image takes 32 KiB to save one. A stack stays at two pages, so late writes cause no reads. They take at most a quarter of the cache |
+| **A lookup or a short scan asks for an *excerpt*:** the first rows from a key on. The reader walks to them, and unpacks no others | It needs no index of the leaf, and nothing has to be freed later |
+| **A leaf's first page has a directory,** as a segment's has, with parts of 4 KiB, or 8 if they are compressed | A read takes one or two parts. `49cb1986` reads such a page as it would a segment's, so no format changed. Upper pages have none, since that release takes any part of one for all of it |
+| **The disk keeps directories in memory,** in up to an eighth of the cache's size | Otherwise a segment takes two trips, and a leaf is read whole |
+| **A full cache admits one cold read in 64** | A hot leaf gets in after a few dozen reads, with no history to keep. Counting the reads of each leaf would not do: at 55,000 cold reads a second, every leaf of a young tree is read every few seconds |
+| **A reader starts all its excerpts before it waits for any** | It sleeps once for many. A read that has waited for 2 ms gets a thread of its own, so one that hangs holds up no other |
+| **The scrub only compares checksums** | It unpacked all that it read. 1,800 replicas may scrub 2.2 GB a second between them, so we think that it was most of the 1 GB a second at full size |
+| **A working machine seals 1.5 leaves for each that it makes** | See below |
+
+An excerpt that fails marks its page as damaged, and the older ways of reading then find out which keys that costs. So repair and salvage did not change.
+
+## Figures
+
+Three nodes on 8 cores of a quiet EPYC, at 600,000 operations a second with `--cache-mb 128`, one run of 60 s each. These are the last 20 s. `62ea5b78` was built with LTO, and the new program without.
+*From the device* means that the pages were dropped from the system's cache ten times a second. No answer was wrong.
+
+| | Pages for 100 operations | Readers, µs an operation | Protocol threads | Bytes from the device an operation | p99 of the worst 10 s, ms | Failed |
+|---|---|---|---|---|---|---|
+| `62ea5b78` | 12.1 | 1.73 | 4.44 | | 90 | 0 |
+| New | 6.5 | 0.71 | 4.70 | | 87 | 0 |
+| `62ea5b78`, from the device | 11.2 | 4.95 | 4.22 | 1,712 | 5,014 | 135,121 |
+| New, from the device | 6.5 | 1.81 | 4.51 | 589 | 59 | 0 |
+
+On that host the three protocol threads were 90% busy from the first second, when the p99 was already 50 ms. So these runs say what reads cost, and little about the tail.
+
+## What was not kept
+
+**Reading the system's cache on the protocol thread** ([the patch](patches/inline-excerpts.patch)). It saves the hand-over, and the readers fell from 0.71 to 0.12 µs an operation. But the protocol threads rose to 4.97, which saturated them:
+23,222 requests failed. From the device it gained nothing. It is also unsafe, since on this kernel `RWF_NOWAIT` starts the read that it misses, and so can wait for a stalled device. It would need `cachestat` first.
+
+**Sealing in spite of late writes.** We expected that late uploads keeping leaves from being sealed was a fault. But a segment of a young tree is crowded again by the time that the tree's age has doubled, and a leaf is now as cheap to read as a segment.
+The danger is the opposite. A leaf of a tree that is t seconds old gets a late write every 0.4 t seconds, whatever the rate. So all runs ripen together at about 260 s, and one segment a tick in each group is then twenty times the inflow. Hence the pace.
+
+**Closing bug 27.** A read that is only started needs no thread, but its error can only be learned by waiting for it, and the scrub's direct reads cannot be started so. That still needs `io_uring`.
