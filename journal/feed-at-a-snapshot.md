@@ -37,4 +37,5 @@ In the simulator, a reader brings a copy from one snapshot to the next, through 
 ## Rewinding
 
 `rewind` is a client. It reads the keys that differ from the snapshot, which skips unchanged leaves unread, and writes each on the condition that it is still as it was read. So it needs no right but to write, and cannot replace a write that it has not seen.
+On a crowded computer, three nodes brought back a million deleted records in 19 s, and found in 1.3 s that nothing else differed among ten million.
 Putting the old pages back in place would be faster, but each replica keeps its own history and may have dropped it, so applying such an entry could differ among them.

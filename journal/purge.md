@@ -33,6 +33,13 @@ A delete hides a value, and removes nothing. We listed where the bytes stay:
 - **The index's entry goes by the sweep that retention uses,** which already copes with a record that is put again meanwhile. The purge only names the candidate. The sweep took any key that began with the record's for the record, so it now does that only for parcel ids that the entry cuts short.
 - **The command is the only state.** A machine that restarts begins again when it is asked, and one that is down is listed. A purge that the cluster remembered would reach a returning machine by itself, but would keep the purged keys in the roster.
 
+## What it takes
+
+On three nodes with ten million records each, which shared a crowded computer with much else, three purges took 2.0, 2.1 and 4.6 s. The last came just after a million records had been deleted and put again.
+The time grows with the holes in `pages`, since one or two sectors are read for each. It has not been measured on a large disk.
+
+`sim/purges.rs` searches every page, row and log after purges among splits, sealing, moves, snapshots and restarts. `disk/wipes.rs` cuts the power at every step of a wipe, and torture purges throughout its faults.
+
 ## What is left
 
 - The key stays in the audit trail and in the note of its delete, and may be a fence.

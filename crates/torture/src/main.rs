@@ -18,6 +18,7 @@ mod load;
 mod nemesis;
 mod network;
 mod proxies;
+mod purger;
 mod recorder;
 mod stopwatch;
 mod tenants;
@@ -39,6 +40,7 @@ use crate::load::Load;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::Network;
 use crate::proxies::Proxies;
+use crate::purger::Purger;
 use crate::recorder::Recorder;
 use crate::stopwatch::{Interrupted, Stopwatch};
 use crate::tenants::Tenants;
@@ -158,6 +160,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
         load.add_latecomers(&recorder, &proxy, args.seed)?;
     }
     let tenants = Tenants::start(cluster, args.duration)?;
+    let purger = Purger::start(cluster, args.duration)?;
     if args.parcel_index {
         let set = cluster.rightlink(&["set", "parcel-index", "on"])?;
         ensure!(set.status.success(), "cannot turn the index on: {}", String::from_utf8_lossy(&set.stderr));
@@ -193,6 +196,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
         (history, survived) => history
             .and(survived)
             .and_then(|()| tenants.finish(cluster, stopwatch))
+            .and_then(|()| purger.finish(cluster))
             .and_then(|()| verdict::check_tree(cluster)),
     }
 }
