@@ -74,7 +74,7 @@ These options were rejected on paper.
 
 ## What is left
 
-- Format 9 cannot store a cutoff, so after a recovery there every difference is in doubt.
+- Format 9 cannot store a cutoff, so after a recovery there every difference is in doubt. Its remains carry no deletes either, since the last release could not read them. A seed found that we sent them all the same.
 - A power cut that loses nothing also begins a lineage, since no disk can tell it from a rollback. A backup that has not been continued since then has all its differences in doubt.
 - A recovery during an import lists the rows of its last batches, and needs `--doubtful keep`.
 - A backup of members that ran on is told from an earlier one by its computer's clock. It also has no trace of a delete, so it cannot dispute a key that a client has put since the recovery. Merging that backup first can also hide the delete from a later merge of their remains, which need no clock and have it.

@@ -252,6 +252,7 @@ pub fn list(
 pub fn list_for_saving(keys: &Fences, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Unread> {
     let mut page = page_of_leaves(keys, true, Pages::is_unreadable, state, env)?;
     if let RecoveryReply::Remnants { remnants, unreadable, next } = &mut page
+        && env.format() >= Format::V10
         && let Some(end) = mend::add_deletes(remnants, &state.ledger)
     {
         unreadable.retain(|keys| keys.low < end);
