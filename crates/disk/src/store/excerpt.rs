@@ -12,6 +12,8 @@ use super::segment;
 
 /// An excerpt ends early with this much, however few its records.
 const MOST_BYTES: usize = 32 << 10;
+/// Room is made at once for no more rows than this, since a scan that has an end may ask for any number.
+const LIKELY_ROWS: usize = 32;
 
 /// The leaves that a directory names for an excerpt.
 pub struct Run {
@@ -80,8 +82,9 @@ pub fn cut<'a>(
                 break 'pages;
             }
             if count == 0 {
-                packed
-                    .reserve_exact(record.packed_len().saturating_mul(excerpt.share.records).min(MOST_BYTES));
+                packed.reserve_exact(
+                    (record.packed_len() * excerpt.share.records.min(LIKELY_ROWS)).min(MOST_BYTES),
+                );
             }
             record.pack_into(&mut packed);
             count += 1;

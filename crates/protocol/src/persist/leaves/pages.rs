@@ -839,7 +839,7 @@ impl Pages {
             let bytes = excerpts.len() * self.leaf_limits().bytes;
             self.begin_read(id, bytes, |id| DiskRequest::ReadExcerpts(id, excerpts));
         }
-        self.excerpts.end_poll();
+        self.excerpts.end_poll(self.read_allowance());
         // Large reads are limited by the tick. Small ones are not, so their pages cannot wait for it to be dropped.
         if self.arrived_growth_bytes > self.read_allowance() {
             self.shed(self.spare_bytes / 4, |page, _| page.bytes() < LARGE_BYTES);
