@@ -53,3 +53,26 @@ On that host the three protocol threads were 90% busy from the first second, whe
 The danger is the opposite. A leaf of a tree that is t seconds old gets a late write every 0.4 t seconds, whatever the rate. So all runs ripen together at about 260 s, and one segment a tick in each group is then twenty times the inflow. Hence the pace.
 
 **Closing bug 27.** A read that is only started needs no thread, but its error can only be learned by waiting for it, and the scrub's direct reads cannot be started so. That still needs `io_uring`.
+
+## What else grows with age
+
+One profile of 30 s, five minutes into a run at 100,000 a second with `--cache-mb 128`. The computer was so crowded that over a third of the requests failed, so only the shares mean anything.
+
+- **The recount costs nothing that shows.** None of its functions reached 0.05% of the samples. At work it reads one leaf a tick.
+- **On the protocol thread,** the largest part of a cold read is finding its page's place, at 0.6% of all samples. That map has an entry for every page.
+- **Sealing is now the step between the first minute and the fifth.** Once it ran, the store, the layouts and their reads took about 1.5 µs more of 15, and the bytes written doubled. It unpacks every record and packs it again.
+- **A late write to a segment still rewrites all its late records,** which are 8 KiB on average, and each segment is sealed again 1.3 times, by arithmetic.
+
+The next design is to seal by joining the leaves' pages as they are stored, since their parts already have a segment's form, and to pack again only the parts that have late records. A second level of upper pages would cut the late writes' bytes to a quarter.
+
+## What is written
+
+Bytes for each record and replica, from each thread's count in `/proc`. These are single runs on a crowded computer, and **nothing here was changed.**
+
+| | Log | Watermark | Store | Pages kept | Written over kept |
+|---|---|---|---|---|---|
+| 4 KiB values, 10,000 a second | 4,317 | 32 | 7,306 | 4,440 | 2.6 |
+| `bench --preload` of 8 million values of 16 bytes | 76 | 20 | 77 | 40 | 4.3 |
+
+Large values cannot reach 40% of `dd` while they are written 2.6 times. By reading, the store's excess is leaves that are saved while they look quiet, and then filled or split and saved again. Leaving an edge for the checkpoint should bring that to about 2.1, at the price of larger checkpoints.
+Beyond that a page must refer to values where the log wrote them. A preload's records are logged with their ids, written as leaves, and written again as segments.
