@@ -41,6 +41,7 @@ The revision is a multiple of 2^20, so that openings at the same time mostly agr
 - **A handoff brought a released pin back,** so the tree never shrank. Groups now remember the last 256 that they released.
 - **A group with a hung disk made every opening fail,** since it was busy and not down. After a second it now counts as a gap.
 - **A merge of a leaf that had dropped its past with one that had not** would have vouched for both. Vouchers now name their keys.
+- **A table that was dropped and made again seemed to have been empty,** and `rewind --revert-writes` would have emptied it. A review found that. A pin now has the number of the last table.
 - A new leader moves its counter on by 2^25, so an election between the rounds makes them begin again.
 - The leaves of the parcel index are mostly cold when they are written, so each would have been kept whole. They now keep nothing.
 

@@ -165,6 +165,31 @@ async fn a_plain_scan_passes_in_one_page_what_was_deleted_under_a_snapshot() {
 }
 
 #[test]
+fn a_table_that_has_taken_the_name_of_a_dropped_one_is_neither_read_at_a_snapshot_nor_rewound() {
+    let cluster = Cluster::up(1, "");
+    let make = |value: &str| {
+        cluster.run("table create loads --key bytes").succeeds();
+        cluster.run(&format!("put --table loads truck {value}")).succeeds();
+        open(&cluster, "")
+    };
+    let first = make("first");
+    cluster.run("table drop loads --yes").succeeds();
+    let second = make("second");
+    for read in ["get truck", "scan", "scan --reverse", "count"] {
+        cluster
+            .run(&format!("{read} --table loads --snapshot {first}"))
+            .fails(3, "the table was made after it");
+    }
+    let saved = cluster.dir().join("reverted").display().to_string();
+    cluster
+        .run(&format!("rewind {first} --table loads --revert-writes {saved} --yes"))
+        .fails(3, "made after it");
+    for flag in [String::new(), format!("--snapshot {second}")] {
+        assert_eq!(cluster.run(&format!("get truck --table loads {flag}")).succeeds(), "second\n");
+    }
+}
+
+#[test]
 fn a_role_opens_and_reads_only_snapshots_of_its_own_keys() {
     let cluster = Cluster::up(1, "--secure");
     cluster.run("table create loads --key bytes").succeeds();

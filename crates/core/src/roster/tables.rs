@@ -71,6 +71,11 @@ impl Catalogue {
         self.iter().find(|table| table.name == name)
     }
 
+    /// Every table that is made later has a greater number.
+    pub fn last_number(&self) -> u32 {
+        self.last_number
+    }
+
     /// False for a table that is only newer than this catalogue.
     pub fn has_dropped(&self, id: TableId) -> bool {
         id.number() <= self.last_number

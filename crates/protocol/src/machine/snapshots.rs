@@ -66,6 +66,7 @@ struct Request {
     progress: Progress,
     /// What the groups have reported in this round.
     last_revision: Revision,
+    last_table: u32,
     pins: BTreeMap<SnapshotId, Pin>,
     is_late: bool,
     /// Why the last search that failed did so.
@@ -223,6 +224,7 @@ impl Request {
             step,
             progress: Progress::Due(env.now),
             last_revision: Revision::NONE,
+            last_table: env.roster.tables().last_number(),
             pins: BTreeMap::new(),
             is_late: false,
             trouble: None,
@@ -260,6 +262,7 @@ impl Request {
         if let Some(report) = report {
             self.tiling.hear(&report);
             self.last_revision = self.last_revision.max(report.last_revision);
+            self.last_table = self.last_table.max(report.last_table);
             self.is_late |= report.is_late && report.coverage != 0;
             for pin in report.pins {
                 let known = self.pins.entry(pin.snapshot.id).or_insert_with(|| pin.clone());
@@ -287,7 +290,7 @@ impl Request {
 
     fn end_round(&mut self, gaps: Vec<Fences>, env: &mut Env) -> Sequel {
         let now = env.clock.read(env.now);
-        let shown = |Pin { snapshot, until }| OpenSnapshot {
+        let shown = |Pin { snapshot, until, .. }| OpenSnapshot {
             snapshot,
             time_left: Duration::from_millis(Stamp::max(until, now).0 - now.0),
         };
@@ -309,10 +312,8 @@ impl Request {
                     gaps: gaps.clone(),
                     opened_at: env.time_of_day.0,
                 };
-                self.begin_round(
-                    PinStep::Pin(Box::new(Pin { snapshot, until: after(self.keep, env) })),
-                    &gaps,
-                );
+                let pin = Pin { snapshot, until: after(self.keep, env), last_table: self.last_table };
+                self.begin_round(PinStep::Pin(Box::new(pin)), &gaps);
                 Sequel::GoOn
             }
             PinStep::Pin(_) if self.is_late || !(gaps.is_empty() || planted!(UnpinnedKeysAreNoGap)) => {

@@ -30,6 +30,8 @@ pub enum PinStep {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PinReport {
     pub last_revision: Revision,
+    /// The number of the last table that its leader has heard of.
+    pub last_table: u32,
     /// The checksum of the keys that it serves, of those that were asked about.
     pub coverage: u32,
     pub extents: Vec<Fences>,

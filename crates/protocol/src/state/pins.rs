@@ -20,6 +20,8 @@ pub struct Pin {
     pub snapshot: Snapshot,
     /// It is released once the cluster's clock has passed this.
     pub until: Stamp,
+    /// Tables with greater numbers were made after it.
+    pub last_table: u32,
 }
 
 /// It is empty before format 10.

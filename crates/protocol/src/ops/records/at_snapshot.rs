@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Records, Revision};
 use rightlink_wire::{
     AtSnapshot, Bucket, Changes, Difference, FailureKind, Grouping, Op, Outcome, Reason, Summary,
-    SummaryPage, Wanted,
+    SummaryPage, TableId, Wanted,
 };
 
 use super::changes::Source;
@@ -15,7 +15,7 @@ use super::read::{Miss, Reader};
 use super::summary;
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::state::{GroupState, Node};
+use crate::state::{GroupState, Node, Pin};
 use crate::storage::segment::PagePart;
 
 /// These bound the work of one page of a count: the leaves that it looks at, its steps, and the records that it puts together.
@@ -63,6 +63,16 @@ pub fn read(
     }
 }
 
+/// Returns the one table that has all the keys of a lookup, a scan or a count. A backup goes by no names, and reads only changes and cuts.
+fn table_read_by(op: &Op) -> Option<TableId> {
+    let is_of_backup = match op {
+        Op::Summary(request) => matches!(request.wanted, Wanted::Cuts { .. }),
+        op => matches!(op, Op::Changes(_)),
+    };
+    let keys = op.declaration().keys;
+    TableId::of(keys.first()?).filter(|table| !is_of_backup && keys.end_by(&table.end()))
+}
+
 impl View {
     /// Returns the view for a read that begins at `point`, or the outcome that refuses it.
     pub fn of(
@@ -75,7 +85,7 @@ impl View {
         let (id, epoch) = (request.snapshot, Source::of(state, &env.roster).epoch);
         let refuse =
             |reason: Reason, text| Ok(Err(Outcome::failed(FailureKind::Invalid, reason.saying(text))));
-        let Some(snapshot) = state.ledger.ext.pins.get(id).map(|pin| &pin.snapshot) else {
+        let Some(Pin { snapshot, last_table, .. }) = state.ledger.ext.pins.get(id) else {
             let text = format!("snapshot {id} is too old, has been released, or never had these keys");
             return refuse(Reason::SnapshotTooOld, text);
         };
@@ -83,6 +93,13 @@ impl View {
             return refuse(
                 Reason::SnapshotTooOld,
                 format!("snapshot {id} is from before a recovery or a fork"),
+            );
+        }
+        // Such a table may have the name of one that the snapshot had, which would then seem to have been empty.
+        if table_read_by(&request.op).is_some_and(|table| table.number() > *last_table) {
+            return refuse(
+                Reason::SnapshotTooOld,
+                format!("snapshot {id} is too old: the table was made after it"),
             );
         }
         let readable = snapshot.readable().find(|keys| keys.covers(point));

@@ -68,7 +68,7 @@ pub fn add(pin: Pin, ledger: &mut GroupMeta) {
 }
 
 /// Returns the answer to a step that has just been `applied` with this outcome, or that needed no command.
-pub fn report(ask: &PinAsk, applied: Option<Outcome>, state: &GroupState) -> Outcome {
+pub fn report(ask: &PinAsk, applied: Option<Outcome>, state: &GroupState, env: &Env) -> Outcome {
     let (nodes, held) = (&state.nodes, &state.ledger.ext.pins);
     let pins = match (applied, &ask.step) {
         (Some(Outcome::Admin(named)), _) => codec::decode(&named).expect("this module has encoded them"),
@@ -80,6 +80,7 @@ pub fn report(ask: &PinAsk, applied: Option<Outcome>, state: &GroupState) -> Out
     let coverage = if ask.keys == Fences::all() { nodes.coverage().total() } else { checksum(extents()) };
     let report = PinReport {
         last_revision: state.ledger.last_revision(),
+        last_table: env.roster.tables().last_number(),
         coverage,
         extents: extents().take(if ask.wants_extents { MOST_EXTENTS } else { 0 }).collect(),
         pins,
