@@ -32,6 +32,8 @@ A range that is deleted during a pass is therefore copied once more, and removed
 
 A pass does without a snapshot while a range is down, and when the history is dropped under it. Its link then says so. The alternative was to store nothing, which would lose healthy ranges' changes for the sake of a property that most restores do not need.
 
+With atomic tables that is not enough. We first only printed a sentence, and a full backup that was killed before its increment then counted as finished and sound, and restored half of a write. Now the same command makes the increment that is owed, and `restore` takes such a point only if it is told to.
+
 In the simulator, a reader brings a copy from one snapshot to the next, through the same faults as all else, and the checker takes that copy for a scan at the snapshot.
 
 ## Rewinding

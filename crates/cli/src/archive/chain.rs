@@ -66,9 +66,9 @@ pub struct Link {
     pub revocations: Revocations,
     #[serde(skip)]
     pub tables: Option<Tables>,
-    /// It ends a pass that was read at a snapshot, so the backup then has the records of one moment, and no part of an atomic write.
+    /// When the last link up to this one ended that finished a pass at a snapshot. The backup then had the records of one moment.
     #[serde(skip)]
-    pub is_consistent: bool,
+    pub consistent_at: Option<SystemTime>,
 }
 
 impl Link {
@@ -93,7 +93,7 @@ impl Link {
             exceptions,
             revocations,
             tables,
-            is_consistent: false,
+            consistent_at: None,
         }
     }
 
@@ -115,7 +115,7 @@ impl Link {
                 self.exceptions,
                 &self.revocations,
                 &self.tables,
-                self.is_consistent,
+                self.consistent_at,
             ),
             archive.cipher.as_ref(),
         )
@@ -310,7 +310,7 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, _, reported, exceptions, revocations, tables, is_consistent)): (
+        let (link, (causes, watch, _, reported, exceptions, revocations, tables, consistent_at)): (
             Link,
             (_, _, Unused, _, _, _, _, _),
         ) = file.decode_with_appendix(CHAIN)?;
@@ -324,7 +324,7 @@ impl Chain {
                 exceptions,
                 revocations,
                 tables,
-                is_consistent,
+                consistent_at,
                 ..link
             })
             .ok_or(Flaw::Swapped)

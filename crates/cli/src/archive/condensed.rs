@@ -87,7 +87,7 @@ mod tests {
             exceptions: None,
             revocations: Default::default(),
             tables: None,
-            is_consistent: false,
+            consistent_at: None,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

@@ -7,6 +7,7 @@ use rightlink_protocol::{Format, TimeOfDay};
 use rightlink_wire::TableId;
 use serde::{Deserialize, Serialize};
 
+use super::Manifest;
 use super::view::Backup;
 use crate::crew::Crew;
 use crate::failure::Result;
@@ -30,6 +31,12 @@ impl Tables {
         let retention = self.catalogue.get(TableId::of(key)?)?.retention.as_ref()?;
         let micros = time.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_micros() as u64;
         Some(TimeOfDay(micros).earlier_by(retention.span))
+    }
+}
+
+impl Manifest {
+    pub fn has_atomic_table(&self) -> bool {
+        self.tables.as_ref().is_some_and(|tables| tables.catalogue.has_atomic())
     }
 }
 

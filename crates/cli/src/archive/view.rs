@@ -233,19 +233,23 @@ pub struct Claim {
     pub point: Point,
     exceptions: Exceptions,
     /// All its records are those of one moment.
-    is_consistent: bool,
-    may_have_part_of_atomic_write: bool,
+    pub is_consistent: bool,
+    pub may_have_part_of_atomic_write: bool,
+    /// The latest point up to this one that is consistent, if one time names it.
+    pub consistent_at: Option<SystemTime>,
 }
 
 impl Claim {
     pub fn of(link: &Link) -> Claim {
         let inexact = Exceptions { dated_before: link.expired_before(), has_given_up: false };
+        let is_consistent = link.consistent_at == Some(link.point.ended);
         let has_atomic_table = link.tables.as_ref().is_some_and(|tables| tables.catalogue.has_atomic());
         Claim {
             point: link.point,
             exceptions: link.exceptions.unwrap_or(inexact),
-            is_consistent: link.is_consistent,
-            may_have_part_of_atomic_write: has_atomic_table && !link.is_consistent,
+            is_consistent,
+            consistent_at: link.consistent_at,
+            may_have_part_of_atomic_write: has_atomic_table && !is_consistent,
         }
     }
 
@@ -264,7 +268,7 @@ impl Claim {
         // No partition lies in two shares.
         let may_have_part_of_atomic_write =
             self.may_have_part_of_atomic_write || other.may_have_part_of_atomic_write;
-        Claim { point, exceptions, is_consistent: false, may_have_part_of_atomic_write }
+        Claim { point, exceptions, is_consistent: false, consistent_at: None, may_have_part_of_atomic_write }
     }
 }
 

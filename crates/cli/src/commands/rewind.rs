@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -207,7 +208,7 @@ struct Saved {
 impl Saved {
     fn create(path: &Path) -> Result<Saved> {
         let create = || {
-            let file = File::create_new(path)?;
+            let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
             File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all().map(|()| file)
         };
         let problem = |error| format!("cannot create {}: {error}. Nothing was changed.", path.display());

@@ -161,3 +161,43 @@ async fn every_point_of_a_backup_has_the_records_of_one_moment() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_point_that_may_have_a_part_of_a_write_is_finished_or_restored_only_on_request() {
+    let cluster = Cluster::up(6, "--leaf-records 16");
+    cluster.run("hold balance 1h").succeeds();
+    cluster.run("table create loads --key bytes --atomic").succeeds();
+    let apart = key(1);
+    let scans: Records =
+        (0..100).map(|_| key(2)).chain([apart.clone()]).map(|key| (key, "scan".into())).collect();
+    put_all(&cluster.client().await, &scans).await;
+    let write = |value: u32| {
+        atomic(&cluster, "--table loads", &format!(r#"{{"put": "1/a", "value": {value}}}"#)).succeeds()
+    };
+    let dir = cluster.dir().join("backup");
+    let backup = |words: &str| cluster.run(&format!("backup {} {words}", dir.display()));
+    let restore = |words: &str| {
+        let copy = Cluster::up(1, "");
+        (copy.run(&format!("restore {} {words}", dir.display())), copy.run("get --table loads 1/a").stdout)
+    };
+    write(1);
+    backup("").succeeds();
+    // It is now as a run leaves it that is killed after the full copy.
+    for file in dir.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        if file.extension().is_some_and(|ending| ending == "link") || file.ends_with("latest") {
+            std::fs::remove_file(file).unwrap();
+        }
+    }
+    backup("--verify").fails(1, "lacks its last step");
+    restore("").0.fails(2, "add --partial");
+    write(2);
+    assert!(backup("").succeeds().contains("those of one moment"));
+    backup("").fails(2, "already holds");
+
+    write(3);
+    cluster.local.kill(&cluster.move_leaf_apart(&apart).await).unwrap();
+    backup("--incremental --timeout 300ms").fails(3, "cannot be read");
+    let refusal = restore("").0.fails(2, "add --partial").stderr;
+    let earlier = refusal.split_once("none is ").unwrap().1.trim().trim_end_matches('.');
+    assert_eq!([restore(earlier).1, restore("--partial").1], ["2\n", "3\n"]);
+}

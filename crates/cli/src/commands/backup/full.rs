@@ -150,12 +150,17 @@ impl FullCopy<'_> {
         Ok(())
     }
 
-    /// Says whether a run that resumed this copy stopped after finishing it, and before its increment was whole.
-    fn is_owed_a_link(&self, Manifest { origin, start, parts, .. }: &Manifest) -> Result<bool> {
+    /// Says whether a run stopped after finishing this copy, and before the increment that must follow it if it was resumed, or has
+    /// atomic tables.
+    fn is_owed_a_link(&self, manifest @ Manifest { origin, start, parts, .. }: &Manifest) -> Result<bool> {
         let is_whole = parts.as_ref().is_some_and(|parts| gaps_within(parts, &self.slot.keys).is_empty());
-        Ok(is_whole
-            && start.as_ref().is_some_and(|start| start.is_resumed)
-            && Tip::open(&self.slot.archive)?.link.point.complete_to == origin.began)
+        let was_resumed = start.as_ref().is_some_and(|start| start.is_resumed);
+        if !is_whole || !(was_resumed || manifest.has_atomic_table()) {
+            return Ok(false);
+        }
+        let last = Tip::open(&self.slot.archive)?.link;
+        Ok(last.point.complete_to == origin.began
+            || (manifest.has_atomic_table() && last.consistent_at.is_none()))
     }
 
     fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {

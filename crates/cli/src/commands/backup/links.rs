@@ -159,10 +159,10 @@ impl<'a> Linker<'a> {
                 self.has_asked_for_hold = true;
             }
             while whole_passes.len() <= 2 {
-                let follows_outage = !self.held_back.is_empty();
                 match self.pass(&client, Some(&progress)).await {
-                    // Only the next can be read at a snapshot.
-                    Ok(Pass::Whole) if follows_outage => {}
+                    // It had to do without a snapshot, as after an outage, and the next may not.
+                    Ok(Pass::Whole) if self.roster.format() >= Format::V10 && !self.claim().is_consistent => {
+                    }
                     Ok(Pass::Whole) => break,
                     Ok(Pass::Outdated) => {}
                     Ok(Pass::Partial(outage) | Pass::Refused(outage)) => {
@@ -349,7 +349,11 @@ impl<'a> Linker<'a> {
         let link = Link {
             revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
             tables: Tables::of(&self.roster).or_else(|| self.tip.link.tables.clone()),
-            is_consistent: is_consistent == Some(true),
+            consistent_at: if is_consistent == Some(true) {
+                Some(point.ended)
+            } else {
+                self.tip.link.consistent_at
+            },
             exceptions,
             origin,
             number: number + 1,

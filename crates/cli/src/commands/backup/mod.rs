@@ -97,10 +97,11 @@ pub fn run(target: &Target, args: Args) -> Result {
         _ => full.begin_or_resume()?,
     };
     let (is_new, was_finished) = (matches!(found, Found::New(_)), matches!(found, Found::Finished));
-    // The full copy may have a part of an atomic write, which an increment completes.
-    let needs_no_link = is_new && !args.follow && !census.roster.tables().has_atomic();
+    let mut needs_no_link = is_new && !args.follow;
     if let Found::New(manifest) | Found::Resumed(manifest) = found {
         let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
+        // The full copy may have a part of an atomic write, which an increment completes.
+        needs_no_link &= !slot.manifest()?.is_some_and(|finished| finished.has_atomic_table());
         if !gaps.is_empty() || needs_no_link && !continues {
             full.release(origin)?;
         }
@@ -122,6 +123,11 @@ pub fn run(target: &Target, args: Args) -> Result {
         return follow::follow(linker, &root, reporter, target);
     }
     let added = linker.catch_up(full.holds())?;
+    if linker.claim().may_have_part_of_atomic_write {
+        let problem =
+            format!("What has changed is stored, but no snapshot could be read. {}", linker.claim());
+        return Err(Exit::Negative.because(problem).and("Run the same command again."));
+    }
     if !continues {
         full.release(linker.origin())?;
     }
@@ -136,6 +142,11 @@ fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
     let view = backup.view(&Fences::all(), None, crew)?;
     let (origin, parts) = (backup.origin(), view.verify(crew)?);
     require_whole(origin, &parts, &backup.gaps())?;
+    if view.claim().is_some_and(|claim| claim.may_have_part_of_atomic_write) && !backup.has_links() {
+        return Err(Exit::Negative.because(format!(
+            "The {origin} lacks its last step, so it may have a part of an atomic write. Run `rightlink backup` for it again."
+        )));
+    }
     let verdict = format!("The {origin} is sound. It holds {}.", contents(&parts));
     Ok(match view.claim().filter(|_| backup.has_links()) {
         Some(claim) => {
