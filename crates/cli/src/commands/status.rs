@@ -6,11 +6,15 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
 use rightlink_protocol::storage::WatermarkPlace;
+use rightlink_protocol::traffic::busiest_depots;
 use serde_json::{Value, json};
 
 use crate::failure::Result;
 use crate::output::{self, count};
 use crate::target::Target;
+
+const DEPOTS_IN_TEXT: usize = 3;
+const DEPOTS_IN_JSON: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -99,8 +103,13 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),
         "groups_at_risk": at_risk.collect::<Vec<_>>(),
         "group_details": details.collect::<Vec<_>>(),
+        "busiest_depots": busiest(census, DEPOTS_IN_JSON).iter().map(|(depot, rate)| json!({"depot": depot, "load": rate})).collect::<Vec<_>>(),
         "counters": census.counters(),
     })
+}
+
+fn busiest(census: &Census, most: usize) -> Vec<(u32, u64)> {
+    busiest_depots(census.up().map(|status| &status.traffic), most)
 }
 
 fn summary(census: &Census) -> String {
@@ -132,6 +141,11 @@ fn to_text(census: &Census, notes: &[String]) -> String {
     let holds = census.roster.holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
     let holds: String = holds.map(|(name, _)| format!("\nExpiry waits for {name}.")).collect();
     let summary = summary(census) + &backup.unwrap_or_default() + &holds;
+    let shown = |(depot, rate): &(u32, u64)| format!("{depot} ({}/s)", HumanCount(*rate));
+    let summary = match &Vec::from_iter(busiest(census, DEPOTS_IN_TEXT).iter().map(shown))[..] {
+        [] => summary,
+        depots => format!("{summary}\nThe busiest depots: {}.", depots.join(", ")),
+    };
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
     let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();

@@ -74,6 +74,14 @@ async fn metrics_count_what_a_client_did() {
         |kind| metric(&cluster, &format!("rightlink_request_duration_seconds_count{{kind=\"{kind}\"}}"));
     until("all are counted", || asked("write") >= 40.0 && asked("lookup") >= 25.0).await;
     assert_eq!(asked("scan"), 0.0);
+    eventually("the busiest depot is shown", async || {
+        client.get(key(17)).await.unwrap();
+        let is_measured = fetch(&cluster.local.addresses()[0], "/metrics")?
+            .1
+            .contains("rightlink_depot_load{depot=\"17\"}");
+        (is_measured && cluster.status()["busiest_depots"][0]["depot"] == 17).then_some(())
+    })
+    .await;
     until("splits are counted", || metric(&cluster, "rightlink_leaf_splits_total") >= 4.0).await;
 }
 
@@ -347,7 +355,7 @@ async fn a_browser_shows_a_busy_cluster_and_then_its_outage() {
         "All is well",
         "3 of 3 up",
         "6 of 6 serving",
-        "the hottest is depot",
+        "the busiest depots: ",
         "the slowest kind",
         ">Root<",
         ">Leaf<",

@@ -1,6 +1,7 @@
 //! What a machine's own clients have asked of it, and how they fared. The server measures this at its sockets,
 //! and the machine only passes it on to operators.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -59,6 +60,23 @@ impl Traffic {
     pub fn requests_a_second(&self) -> u64 {
         self.heat.values().sum()
     }
+}
+
+/// Returns the depots that have had the most requests in the last second, each with that number, the busiest first.
+pub fn busiest_depots<'a>(traffic: impl IntoIterator<Item = &'a Traffic>, most: usize) -> Vec<(u32, u64)> {
+    let mut sums = BTreeMap::<u32, u64>::new();
+    // Keys that are no scans have a place too, as if their first bytes were a depot's.
+    let places = traffic.into_iter().flat_map(|it| &it.heat).filter(|(place, _)| is_depot(place.depot));
+    places.for_each(|(place, requests)| *sums.entry(place.depot).or_default() += requests);
+    let mut depots = Vec::from_iter(sums);
+    depots.sort_by_key(|&(_, requests)| Reverse(requests));
+    depots.truncate(most);
+    depots
+}
+
+/// Whether keys that begin with these four bytes are scans whatever follows, and not text or a table's.
+fn is_depot(number: u32) -> bool {
+    number != u32::MAX && rightlink_wire::start_of_text(number).is_none()
 }
 
 impl Kind {

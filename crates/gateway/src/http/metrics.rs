@@ -18,7 +18,7 @@ use rightlink_census::{is_sound, sum_counters};
 use rightlink_protocol::Condition;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
-use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffic};
+use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffic, busiest_depots};
 use rightlink_wire::FailureKind;
 
 use super::Problem;
@@ -27,6 +27,7 @@ use crate::gateway::Store;
 use crate::member::Member;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const BUSIEST_DEPOTS: usize = 10;
 const MICROS_A_SECOND: f64 = 1e6;
 
 /// All are listed from the start, since Prometheus cannot see the first rise of a series that was absent.
@@ -234,6 +235,12 @@ impl Page<'_> {
                 &buckets((0..MOST_HOPS).map(|hops| hops as f64), &traffic.hops),
                 None,
             )?;
+
+        let help = "Requests in the last second for each of its busiest depots, estimated from a sample";
+        let mut family = self.0.encode_descriptor("depot_load", help, None, MetricType::Gauge)?;
+        for (depot, requests) in busiest_depots([traffic], BUSIEST_DEPOTS) {
+            family.encode_family(&[("depot", depot.to_string())])?.encode_gauge(&(requests as f64))?;
+        }
 
         let help = "Replies that were failures. Clients try again after most";
         let mut family = self.0.encode_descriptor("request_failures", help, None, MetricType::Counter)?;

@@ -8,6 +8,7 @@ const FADE = 0.75;
 const UNTOUCHED = 0.05;
 const FORGOTTEN_AFTER_MS = 300_000;
 const MOST_DEPOTS = 8192;
+const DEPOTS_LISTED = 3;
 const RANGES_LISTED = 6;
 /** In pixels. */
 const [LEFT, BARS, ROW, NARROWEST, WIDEST, LABEL_SPACE] = [84, 66, 17, 3, 60, 56];
@@ -112,9 +113,13 @@ function paint() {
 
 function describe() {
   const all = sum(columns.map((column) => column.total));
-  const [hottest] = columns.toSorted((a, b) => b.total - a.total);
+  const busiest = [...depots]
+    .map(([depot, { rates }]) => [depot, sum(rates)])
+    .toSorted((a, b) => b[1] - a[1])
+    .slice(0, DEPOTS_LISTED)
+    .map(([depot, rate]) => `${depot} (${number(rate)} /s, ${percent(rate / all)})`);
   byId("heat-note").textContent = picture.heat.length
-    ? `requests by depot and by the age of their key · the hottest is ${nameOf(hottest)}, with ${percent(hottest.total / all)}`
+    ? `requests by depot and by the age of their key · the busiest depots: ${busiest.join(", ")}`
     : "no requests just now";
   const listed = picture.refused
     .slice(0, RANGES_LISTED)
