@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Iterable
+from datetime import datetime, timedelta, timezone
 
 import pytest
 from cluster import Cluster, rightlink
@@ -65,3 +66,17 @@ def test_a_follower_outlasts_its_machine(cluster: Cluster, fault: signal.Signals
                 cluster.send_signal(cluster.leader_of(Key(1)), fault)
             revision = client.put(Key(1, time, "P"), b"v")
             assert next(records) == (Key(1, time, "P"), b"v", revision)
+
+
+def test_a_feed_of_some_depots_begins_now_and_says_up_to_when_it_is_complete(client: Client) -> None:
+    client.put_many({Key(depot, 1, "P"): b"old" for depot in (1, 2, 3)})
+    *_, first = client.changes(depots=[1, 3], from_now=True)
+    assert not first.records
+    client.put_many({Key(depot, 2, "P"): b"new" for depot in (1, 2, 3)})
+    written = datetime.now(timezone.utc)
+    updates = list(client.changes(depots=[1, 3], cursor=first.cursor, from_now=True))
+    assert sorted(key for update in updates for key, _, _ in update.records) == [Key(1, 2, "P"), Key(3, 2, "P")]
+    complete_to = updates[-1].complete_to
+    assert complete_to is not None and written - timedelta(seconds=1) <= complete_to <= datetime.now(timezone.utc)
+    with pytest.raises(Invalid, match="another range"):
+        list(client.changes(depots=[1], cursor=first.cursor))

@@ -1,6 +1,6 @@
 //! A feed for a reader that applies each update and then stores the cursor that came with it, and may stop at any moment.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tokio::time::Instant;
@@ -19,6 +19,8 @@ pub struct Step {
     pub update: Option<Update>,
     pub has_new_cursor: bool,
     pub is_last: bool,
+    /// See [`Feed::complete_to`]. It holds once the update has been applied.
+    pub complete_to: Option<SystemTime>,
 }
 
 /// See [`Feed::into_steps`].
@@ -59,13 +61,13 @@ impl Steps {
         if let Some(Update::Page(page)) = &update {
             if let Some(cursor) = Feed::cursor_while_applying(&self.cursor.bytes, page)? {
                 (self.cursor.bytes, self.announced) = (cursor.into(), update);
-                return Ok(Step { update: None, has_new_cursor: true, is_last: false });
+                return Ok(Step { update: None, has_new_cursor: true, is_last: false, complete_to: None });
             }
             row_bytes = page.entries().map(|(key, value, _)| key.len() + value.len()).sum();
         }
         let is_last = update.is_none();
         let has_new_cursor = self.cursor.renew_if_due(row_bytes, is_last, || self.feed.cursor());
-        Ok(Step { update, has_new_cursor, is_last })
+        Ok(Step { update, has_new_cursor, is_last, complete_to: self.feed.complete_to() })
     }
 
     /// Returns the cursor to store after the latest step.

@@ -322,14 +322,17 @@ impl Core {
 
     fn changes(
         &self,
-        start: Option<Data>,
-        end: Option<Data>,
+        selected: Selected,
         cursor: Option<Data>,
         follow: bool,
+        from_now: bool,
     ) -> PyResult<Source> {
-        let (start, end, cursor) =
-            (start.unwrap_or_default().0, end.map(|end| end.0), cursor.map(|cursor| cursor.0));
-        self.running().map(|on| Source::new(on.clone(), Some(Changes::new(on, start, end, cursor, follow))))
+        let ranges = match selected.into_selection()? {
+            Some(Selection { keys, depots: None, .. }) => vec![keys],
+            selection => selection.map(|selection| selection.ranges()).unwrap_or_default(),
+        };
+        let changes = |on| Changes::new(on, ranges, cursor.map(|cursor| cursor.0), follow, from_now);
+        self.running().map(|on| Source::new(on.clone(), Some(changes(on))))
     }
 }
 

@@ -1,6 +1,7 @@
 //! The change feed as pages of one `Update` each.
 
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -15,9 +16,9 @@ use crate::running::Running;
 
 pub struct Changes {
     running: Arc<Running>,
-    start: Bytes,
-    end: Option<Bytes>,
+    ranges: Vec<Fences>,
     follows: bool,
+    is_from_now: bool,
     /// The one that was given last. After an error, the feed begins again from there.
     cursor: Option<Bytes>,
     steps: Option<Steps>,
@@ -30,18 +31,28 @@ struct Changed {
     page: Option<Box<ChangePage>>,
     cursor: Bytes,
     held_back: Vec<(Fences, Error)>,
+    complete_to: Option<SystemTime>,
 }
 
 impl Changes {
     pub fn new(
         running: Arc<Running>,
-        start: Bytes,
-        end: Option<Bytes>,
+        ranges: Vec<Fences>,
         cursor: Option<Bytes>,
         follows: bool,
+        is_from_now: bool,
     ) -> Changes {
         let cursor = cursor.filter(|cursor| !cursor.is_empty());
-        Changes { running, start, end, follows, cursor, steps: None, held_back: Vec::new(), has_ended: false }
+        Changes {
+            running,
+            ranges,
+            follows,
+            is_from_now,
+            cursor,
+            steps: None,
+            held_back: Vec::new(),
+            has_ended: false,
+        }
     }
 
     async fn step(&mut self) -> Result<Changed, Error> {
@@ -49,16 +60,14 @@ impl Changes {
             Some(steps) => steps,
             none => {
                 let until = if self.follows { Until::Dropped } else { Until::CaughtUp };
-                let feed = self.running.client.changes(
-                    &self.start,
-                    self.end.as_deref(),
-                    self.cursor.as_deref(),
-                    until,
-                );
+                if self.is_from_now && self.cursor.is_none() {
+                    self.cursor = Some(self.running.client.cursor_from_now(&self.ranges).await?.into());
+                }
+                let feed = self.running.client.changes_in(&self.ranges, self.cursor.as_deref(), until);
                 none.insert(feed?.into_steps())
             }
         };
-        let Step { update, is_last, .. } = steps.next_step().await?;
+        let Step { update, is_last, complete_to, .. } = steps.next_step().await?;
         let page = match update {
             Some(Update::Page(page)) => Some(page),
             // If no machine answers at all, that is no news of any range.
@@ -76,7 +85,7 @@ impl Changes {
         let held_back =
             if self.follows || is_last { std::mem::take(&mut self.held_back) } else { Vec::new() };
         (self.cursor, self.has_ended) = (Some(steps.cursor().clone()), is_last);
-        Ok(Changed { page, cursor: steps.cursor().clone(), held_back })
+        Ok(Changed { page, cursor: steps.cursor().clone(), held_back, complete_to })
     }
 }
 
@@ -111,6 +120,9 @@ impl Page for Changed {
         self.held_back
             .iter()
             .try_for_each(|(keys, error)| held_back.set_item(range(keys)?, error.reason()))?;
-        PyList::new(py, [class(py, "Update")?.call1((replaced, records, &self.cursor, held_back))?])
+        let update = class(py, "Update")?.call1((replaced, records, &self.cursor, held_back))?;
+        let since_1970 = self.complete_to.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        update.setattr("_complete_micros", since_1970.map(|span| span.as_micros() as u64))?;
+        PyList::new(py, [update])
     }
 }

@@ -2,11 +2,14 @@
 
 from __future__ import annotations
 
+from collections.abc import Iterable
+from datetime import datetime
 from typing import NamedTuple
 
 from ._handle import Handle
-from ._key import Key
+from ._key import EPOCH, MICROSECOND, Key
 from ._native import Items
+from ._selection import Selection, selected
 
 
 class KeyRange(NamedTuple):
@@ -19,15 +22,27 @@ class KeyRange(NamedTuple):
         return self.start <= key and (self.end is None or key < self.end)
 
 
-class Update(NamedTuple):
-    """Some changes. Empty the `replaced` ranges in your copy, store the `records`, and then keep the `cursor`."""
-
+class Changes(NamedTuple):
     replaced: list[KeyRange]
     # Each has a key, a value and a revision.
     records: list[tuple[Key, bytes, int]]
     cursor: bytes
     # The keys that could not be read, with the reason. The cursor stays where it was for them.
     held_back: dict[KeyRange, str]
+
+
+class Update(Changes):
+    """Some changes. Empty the `replaced` ranges in your copy, store the `records`, and then keep the `cursor`."""
+
+    _complete_micros: int | None = None
+
+    @property
+    def complete_to(self) -> datetime | None:
+        """A time by this computer's clock. The updates up to this one have every change that was acknowledged before it.
+
+        It is None until each key has been asked about, and stands still while some are held back.
+        """
+        return None if self._complete_micros is None else EPOCH + self._complete_micros * MICROSECOND
 
     @property
     def deleted(self) -> list[Key]:
@@ -41,10 +56,18 @@ class Feed(Items[Update]):
 
 
 def changes(
-    client: Handle, start: bytes = b"", end: bytes | None = None, *, cursor: bytes | None = None, follow: bool = False
+    client: Handle,
+    start: bytes = b"",
+    end: bytes | None = None,
+    *,
+    depots: Iterable[int] | None = None,
+    cursor: bytes | None = None,
+    from_now: bool = False,
+    follow: bool = False,
 ) -> Feed:
-    """Returns the latest state of every key in the range that was written or deleted after `cursor`.
+    """Returns the latest state of every key in the range, and in the `depots`, that was written or deleted after `cursor`.
 
-    Without a cursor, every record comes. With `follow` the feed never ends, and some updates are empty.
+    Without a cursor, every record comes, or with `from_now` only the changes from the first update on.
+    With `follow` the feed never ends, and some updates are empty.
     """
-    return Feed(client._core.changes(start, end, cursor, follow))
+    return Feed(client._core.changes(selected(Selection(start, end, depots)), cursor, follow, from_now))

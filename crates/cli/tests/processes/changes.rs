@@ -1,7 +1,9 @@
 //! The change feed, from the command line and the Rust client.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::process::Stdio;
+use std::time::{Duration, SystemTime};
 
 use rightlink_client::{Until, Update};
 use rightlink_protocol::client::feed::Cursor;
@@ -49,6 +51,38 @@ fn the_command_prints_late_uploads_and_deletes_and_refuses_a_cursor_that_does_no
     std::fs::write(&cursor, "notes").unwrap();
     cluster.run(&command).fails(2, "damaged");
     assert_eq!(std::fs::read(&cursor).unwrap(), b"notes");
+}
+
+#[test]
+fn a_feed_of_some_depots_begins_now_and_says_up_to_when_it_is_complete() {
+    let cluster = Cluster::up(1, "");
+    let cursor = cluster.dir().join("cursor");
+    let command = format!("changes --depots 1,3-4 --from-now --complete-to --cursor {}", cursor.display());
+    let put = |depot, parcel| cluster.run(&format!("put {depot}/2027-01-01T08:00:00Z/{parcel} v")).succeeds();
+    (1..=5).for_each(|depot| _ = put(depot, "old"));
+    cluster.local.kill(&[0]).unwrap();
+    cluster.run(&format!("{command} --timeout 1s")).fails(3, "");
+    assert!(!cursor.exists(), "it would have no place for the keys that are down");
+    cluster.local.start(&[0]).unwrap();
+    assert!(cluster.run(&command).succeeds().starts_with("complete\t"));
+
+    (1..=5).for_each(|depot| _ = put(depot, "new"));
+    let written = SystemTime::now();
+    let printed = cluster.run(&command).succeeds();
+    let (changes, time) = printed.trim_end().split_once("complete\t").unwrap();
+    let keys = BTreeSet::from_iter(changes.lines().map(|line| line.split('\t').nth(1).unwrap().to_owned()));
+    assert_eq!(keys, [1, 3, 4].map(|depot| format!("{depot}/2027-01-01T08:00:00Z/new")).into());
+    assert!(
+        (written - Duration::from_secs(1)..SystemTime::now())
+            .contains(&humantime::parse_rfc3339(time).unwrap())
+    );
+    cluster.run(&command.replace("3-4", "3")).fails(2, "another range");
+    cluster.run(&format!("{command} --from 7")).fails(2, "none of those depots");
+
+    cluster.local.kill(&[0]).unwrap();
+    assert!(
+        !cluster.run(&format!("{command} --timeout 1s")).fails(3, "held back").stdout.contains("complete")
+    );
 }
 
 #[test]

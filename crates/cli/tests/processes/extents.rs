@@ -71,6 +71,8 @@ async fn counts_exports_feeds_and_backups_are_exact_and_a_cursor_is_small() {
 
         assert_eq!(changes(), "");
         assert!(Feed::pieces_in(&std::fs::read(&cursor).unwrap()) <= 2);
+        let from_now = format!("changes --from-now --cursor {}", cluster.dir().join("later").display());
+        assert_eq!(run(&from_now), "");
         let [changed, deleted] = [scanned.lines().next(), scanned.lines().nth(records / 2)]
             .map(|line| line.unwrap().split_once('\t').unwrap().0);
         run(&format!("put {changed} corrected"));
@@ -78,6 +80,7 @@ async fn counts_exports_feeds_and_backups_are_exact_and_a_cursor_is_small() {
         let fed = changes();
         assert!(fed.contains(&format!("put\t{changed}\tcorrected")) && fed.contains(deleted), "{fed}");
         assert_eq!(changes(), "");
+        assert_eq!(BTreeSet::from_iter(run(&from_now).lines()), fed.lines().collect());
         back_up();
 
         let copy = Cluster::up(1, "");

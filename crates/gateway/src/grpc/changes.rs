@@ -1,10 +1,10 @@
 //! The change feed as a stream. Any machine can carry on from a cursor that it has sent.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use rightlink_client::{Error, Feed, ReceiptLog, Step, Steps, Until, Update};
+use rightlink_client::{Depots, Error, Feed, ReceiptLog, Selection, Step, Steps, Until, Update};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan};
 use tonic::Status;
@@ -19,6 +19,8 @@ const PAGE_BYTES: u32 = 32 * 1024;
 const CURSOR_GROWTH: usize = 16;
 /// It takes this much for each piece of the cursor that it begins with, however few bytes a caller has written that in.
 const PIECE_BYTES: usize = 448;
+/// Each has its own pages under way.
+const MAX_DEPOT_RUNS: usize = 256;
 const MAX_PIECES: usize = 100_000;
 pub const MAX_CURSOR_BYTES: usize = 15 << 20;
 /// A machine that may be cut off ends a stream that follows, once it has read no page for this long.
@@ -27,20 +29,23 @@ const LONGEST_DROUGHT: Duration = Duration::from_secs(5);
 pub type Responses = BoxStream<'static, Result<ChangesResponse, Status>>;
 
 pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses, Failure> {
-    let ChangesRequest { start, end, cursor, follow, receipts } = request;
-    let mut whole = Op::Scan(Scan::of(&Fences::new(&start, end.as_deref())));
+    let ChangesRequest { start, end, cursor, follow, depots, from_now, receipts } = request;
+    let ranges = ranges_of(Fences::new(&start, end.as_deref()), &depots)?;
+    let mut scans = Vec::from_iter(ranges.iter().map(|keys| Op::Scan(Scan::of(keys))));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     let charged = PIECE_BYTES * pieces_in(&cursor)?;
     caller.keep(charged)?;
+    scans.iter_mut().try_for_each(|scan| caller.admit(scan).map(drop))?;
+    let (client, log) = caller.admit(&mut Op::Ping)?.noting_receipts();
+    let cursor =
+        if from_now && cursor.is_empty() { client.cursor_from_now(&ranges).await?.into() } else { cursor };
     let cursor = Some(&cursor[..]).filter(|cursor| !cursor.is_empty());
-    let (client, log) = caller.admit(&mut whole)?.noting_receipts();
-    let feed =
-        client.changes(&start, end.as_deref(), cursor, until)?.presenting(receipts::decode(&receipts)?);
+    let feed = client.changes_in(&ranges, cursor, until)?.presenting(receipts::decode(&receipts)?);
     let mut reader = Reader {
         steps: feed.with_page_bytes(PAGE_BYTES).into_steps(),
         log,
         caller,
-        whole,
+        scans,
         charged,
         ending: None,
     };
@@ -58,6 +63,19 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     Ok(stream::iter([Ok(first)]).chain(rest).boxed())
 }
 
+fn ranges_of(keys: Fences, depots: &str) -> Result<Vec<Fences>, Failure> {
+    if depots.is_empty() {
+        return Ok(vec![keys]);
+    }
+    if depots.split(',').nth(MAX_DEPOT_RUNS).is_some() {
+        return Err(Failure::invalid(format!(
+            "a feed may list at most {MAX_DEPOT_RUNS} depots or runs of depots"
+        )));
+    }
+    let depots = Some(depots.parse::<Depots>().map_err(Failure::invalid)?);
+    Ok(Selection { keys, depots, ..Selection::default() }.ranges())
+}
+
 /// Returns the number of a cursor's pieces. It refuses one that is too large, whether that is to be taken or given out.
 fn pieces_in(cursor: &[u8]) -> Result<usize, Failure> {
     let pieces = Feed::pieces_in(cursor);
@@ -73,8 +91,8 @@ struct Reader {
     steps: Steps,
     log: ReceiptLog,
     caller: Caller,
-    /// The scan that the caller must have the right to make.
-    whole: Op,
+    /// The scans that the caller must have the right to make.
+    scans: Vec<Op>,
     /// The most bytes that the feed has held so far.
     charged: usize,
     /// Why its caller should now ask another machine.
@@ -83,13 +101,15 @@ struct Reader {
 
 impl Reader {
     async fn respond(&mut self) -> Result<ChangesResponse, Failure> {
-        let Step { update, has_new_cursor, is_last } = self.steps.next_step().await?;
+        let Step { update, has_new_cursor, is_last, complete_to } = self.steps.next_step().await?;
         let cursor = if has_new_cursor { self.steps.cursor().clone() } else { Bytes::new() };
-        let mut response = ChangesResponse { cursor, is_last, ..self.response_of(update) };
+        let complete_to =
+            complete_to.and_then(|time| Some(time.duration_since(UNIX_EPOCH).ok()?.as_micros() as u64));
+        let mut response = ChangesResponse { cursor, is_last, complete_to, ..self.response_of(update) };
         response.receipts = receipts::encode(self.log.take());
         pieces_in(&response.cursor)?;
         // The stream may outlast its caller's certificate.
-        self.caller.admit(&mut self.whole)?;
+        self.scans.iter_mut().try_for_each(|scan| self.caller.admit(scan).map(drop))?;
         let held = self.steps.bytes_in_flight() + CURSOR_GROWTH * self.steps.cursor().len();
         if held > self.charged {
             self.caller.keep(held - std::mem::replace(&mut self.charged, held))?;
