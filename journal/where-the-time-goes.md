@@ -82,7 +82,19 @@ So a node adds half a millisecond to the round trip that it must make. About 3 m
 
 Two smaller ones showed too. While pipelined clients' searches were forwarded, the nodes spent 6 cores on dialling each other and on handshakes. And 9,000 direct scanners took 20 s to settle.
 
-The first gap has been narrowed: the ranges are now kept in the order of their high keys, so a request for recent keys looks only at the few groups that reach so far. The full size has not been run again.
+### The first gap's cause
+
+We first kept the ranges in the order of their high keys, so that a request for recent keys would pass over the groups that hold the past. **That gained nothing.** A scan asks up to its depot's end, and all of that was noted for the group that answered it.
+So every group that had served one old scan counted as a former group of the newest keys, and each request presented as many receipts as it had room for. Now only the keys up to a page's cursor are noted.
+
+These are two runs of the receipts' code alone, for 100 scanners that have each made two minutes of the standard mix over 600 groups. **The full size has not been run again.**
+
+| | µs for each request | Receipts that it presents |
+|---|---|---|
+| Before | 28, 26 | 15 |
+| Ranges in order | 29, 29 | 15 |
+| Only the keys that were answered | 14, 16 | 4.9 |
+| Both | 4.0, 2.8 | 4.9 |
 
 ## Three nodes on one computer
 

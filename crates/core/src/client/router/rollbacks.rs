@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, Key};
-use rightlink_wire::{Op, Outcome, Response, Scan, Seen, Whereabouts};
+use rightlink_wire::{Op, Outcome, Page, Response, Scan, Seen, Whereabouts};
 
 use super::Router;
 use crate::Time;
@@ -51,6 +51,17 @@ pub(super) fn first_row_of(write: &Op) -> Op {
     Op::Scan(Scan { from: Bytes::copy_from_slice(&low), to, reverse: false, max_rows: 1, max_bytes: 0 })
 }
 
+/// Returns the keys of which an answer tells. A scan often asks up to its depot's end, and if all of that counted, every group
+/// with some of the depot's past would be a former group of its newest keys.
+fn keys_answered(op: &Op, outcome: &Outcome) -> Option<Fences> {
+    match (op, outcome) {
+        (Op::Scan(Scan { from, to, reverse, .. }), Outcome::Page(Page { cursor: Some(cursor), .. })) => {
+            Some(if *reverse { Fences::new(cursor, to.as_deref()) } else { Fences::new(from, Some(cursor)) })
+        }
+        _ => op.keys(),
+    }
+}
+
 impl<T> Router<T> {
     /// Keeps the receipts of an answer. Returns false if the read must be made again, with others that it did not present.
     #[inline]
@@ -79,7 +90,7 @@ impl<T> Router<T> {
         receipts.keep(receipt, &attempt.seen, operation.submitted, source, response.forwards == 0);
         if operation.group.is_none()
             && response.route.is_none()
-            && let Some(keys) = operation.op.keys()
+            && let Some(keys) = keys_answered(&operation.op, &response.outcome)
         {
             receipts.note_unrouted(receipt.group, &keys);
         }
@@ -114,6 +125,22 @@ impl<T> Router<T> {
         }
         operation.doubted = doubted.into();
         operation.doubted.is_empty()
+    }
+}
+
+#[test]
+fn a_page_and_the_rest_of_its_scan_divide_the_keys_between_them() {
+    let (asked, cursor) = (Fences::new(b"b", Some(b"y")), Bytes::from("m"));
+    for reverse in [false, true] {
+        let scan = Scan { reverse, ..Scan::of(&asked) };
+        let answered = |cursor| {
+            keys_answered(&Op::Scan(scan.clone()), &Outcome::Page(Page { cursor, ..Page::default() }))
+        };
+        let mut rest = scan.clone();
+        rest.resume(cursor.clone());
+        let rest = Op::Scan(rest).keys().unwrap();
+        assert_eq!(Vec::from_iter(answered(Some(cursor.clone()))), Vec::from_iter(asked.without(&rest)));
+        assert_eq!(answered(None), Some(asked.clone()));
     }
 }
 
