@@ -27,7 +27,6 @@ use crate::runtime::driver::{Driver, Host, Node, Phase};
 use crate::runtime::mailbox::{EventLoop, Mailbox, Worker};
 use crate::runtime::memory::Memory;
 use crate::runtime::notice::Notice;
-use crate::runtime::pinning::{CoreRequests, Pinning};
 use crate::runtime::shards::Shards;
 use crate::{ServerError, Web};
 
@@ -139,10 +138,6 @@ impl Server {
         Ok(Server { host, contents, seeds, door })
     }
 
-    pub(crate) fn pin_busy_shards(&mut self, pinning: &Pinning) {
-        self.host.core_requests = pinning.requests();
-    }
-
     pub fn stopper(&self) -> Stopper {
         Stopper(self.host.notices.clone())
     }
@@ -164,7 +159,7 @@ impl Server {
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
             let offer = ShardOffer {
                 wanted: host.node.shards.map(|shards| shards as u32),
-                cores: host.node.cores as u32,
+                cores: std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32),
                 cache_mb: host.node.memory.cache_bytes as u64 >> 20,
             };
             Waiting::begin(joiner, offer)
@@ -252,7 +247,6 @@ fn start_threads(
         socket,
         dir: options.dir,
         shards: options.shards,
-        cores: std::thread::available_parallelism().map_or(1, usize::from),
         memory: Memory::new(options.cache_mb.saturating_mul(1 << 20), options.take_memory_reading),
         cluster,
         format,
@@ -262,6 +256,5 @@ fn start_threads(
         trust_watermark: options.trust_watermark,
         may_leave: options.leave_cluster,
     });
-    let core_requests = CoreRequests::default();
-    Ok((Host { me, shard: 0, node, events, notices, clients, readings, directory, core_requests }, door))
+    Ok((Host { me, shard: 0, node, events, notices, clients, readings, directory }, door))
 }

@@ -32,7 +32,6 @@ use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::member::Member;
 use crate::runtime::memory::Memory;
 use crate::runtime::notice::Notice;
-use crate::runtime::pinning::CoreRequests;
 use crate::runtime::shards::{Order, ShardState, Shards};
 
 /// Serving the first number takes about half a millisecond. Long turns cost less for each request, so a turn takes more of
@@ -59,8 +58,6 @@ pub struct Node {
     pub dir: PathBuf,
     /// What `--shards` says.
     pub shards: Option<usize>,
-    /// How many the process could use at its start. A thread that is pinned would count only its own.
-    pub cores: usize,
     pub memory: Memory,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
@@ -90,7 +87,6 @@ pub struct Host {
     pub clients: Clients,
     pub readings: Readings,
     pub directory: Directory,
-    pub core_requests: CoreRequests,
 }
 
 impl Host {
@@ -330,7 +326,6 @@ impl Driver {
             member.handle_saturation(share);
         }
         clients.follow_load(now, waiting);
-        self.host.core_requests.set(clients.is_busy_without_help());
     }
 
     /// Sleeps until there is something to do.

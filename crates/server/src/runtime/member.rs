@@ -138,7 +138,7 @@ impl Member {
             limits: Default::default(),
         };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
-        let cores = node.cores;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
         offer_receipt_key(&mut machine, &node);

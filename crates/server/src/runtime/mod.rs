@@ -6,7 +6,6 @@ pub(crate) mod member;
 pub(crate) mod memory;
 pub(crate) mod notice;
 pub(crate) mod pacer;
-pub(crate) mod pinning;
 pub(crate) mod process;
 mod ration;
 pub(crate) mod shards;

@@ -13,7 +13,6 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::runtime::pinning::Pinning;
 use crate::server::Ending;
 use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
@@ -37,14 +36,11 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     // The file may be replaced while the node runs, and its path is then no longer to be had.
     let program = env::current_exe();
     let io_threads = io_threads(options.is_small())?;
-    let pinning = (!options.is_small()).then(Pinning::start).flatten();
-    let mut server = Server::open(options, io_threads)?;
-    pinning.iter().for_each(|pinning| server.pin_busy_shards(pinning));
+    let server = Server::open(options, io_threads)?;
     stop_on_signal(signals, server.stopper())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
     let Ending::Forked = server.serve_then(mem::forget)? else { return Ok(()) };
-    // The new image would inherit this thread's one core.
-    drop((pinning, flush_on_drop));
+    drop(flush_on_drop);
     // A new image has no thread or connection that knows the old cluster, and keeps the pid that a supervisor watches.
     let error =
         program.map_or_else(|error| error, |path| Command::new(path).args(env::args_os().skip(1)).exec());

@@ -19,7 +19,6 @@ use crate::identity::shard_folders;
 use crate::runtime::driver::{Driver, Host, Phase};
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::notice::{Caller, Notice};
-use crate::runtime::pinning::cores_for_shards;
 
 /// What the first shard must know of the others, to act for them all.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -97,8 +96,8 @@ impl Shards {
             first.clients.exchange().set_homes(homes.collect());
             let shares_host =
                 |(_, entry): &(_, &MachineEntry)| host_of(&entry.address) == host_of(&first.me.address);
-            let cores = first.node.cores / roster.nodes().filter(shares_host).count().max(1);
-            first.clients.exchange().share_cores(cores_for_shards(cores));
+            let cores = thread::available_parallelism().map_or(1, usize::from);
+            first.clients.exchange().share_cores(cores / roster.nodes().filter(shares_host).count().max(1));
         }
         Ok(())
     }
@@ -116,18 +115,8 @@ impl Shards {
         let (machine, notices, to_first) = (identity.machine, events.mailbox(), first.notices.clone());
         let (me, node) = (first.me.shard(number), first.node.clone());
         node.memory.add_shard();
-        let core_requests = first.core_requests.for_another_shard();
-        let host = Host {
-            me,
-            shard: number,
-            node,
-            events,
-            notices: notices.clone(),
-            clients,
-            readings,
-            directory,
-            core_requests,
-        };
+        let host =
+            Host { me, shard: number, node, events, notices: notices.clone(), clients, readings, directory };
         let run = move || match host.start_member(identity) {
             Ok(member) => {
                 host.clients.exchange().open(number);

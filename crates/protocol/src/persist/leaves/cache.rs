@@ -311,6 +311,25 @@ mod tests {
     }
 
     #[test]
+    fn a_shard_borrows_what_another_leaves_unused_and_gives_it_back() {
+        let mut shards = [(); 2].map(|()| Cache::new(100 * MIB));
+        shards.iter_mut().for_each(|cache| cache.shards = 2);
+        let mut fill = |busy: usize| {
+            for _ in 0..200 {
+                shards[busy].admit(GroupId(1), Key::first(), MIB);
+                for shard in [busy, 1 - busy] {
+                    let unused = shards[1 - shard].unused_bytes().max(0);
+                    shards[shard].handle_unused_elsewhere(unused as usize);
+                    shards[shard].trim(|_, _| None);
+                }
+                assert!(shards[0].bytes() + shards[1].bytes() <= 100 * MIB);
+            }
+            shards.each_ref().map(|cache| cache.bytes() / MIB)
+        };
+        assert_eq!([fill(0), fill(1)], [[100, 0], [50, 50]]);
+    }
+
+    #[test]
     fn it_gives_way_to_other_uses_of_memory_but_keeps_a_share() {
         for (others, kept) in [(0, 400), (30, 370), (5000, 100)] {
             let mut cache = filled(400);

@@ -154,11 +154,6 @@ impl Connection {
         self.stream.unsent_bytes() > 0 || self.is_finished()
     }
 
-    /// Whether every request that was taken has been answered, and the answer sent.
-    pub fn is_idle(&self) -> bool {
-        !self.ending && self.in_flight == 0 && self.stream.unsent_bytes() == 0
-    }
-
     pub fn is_finished(&self) -> bool {
         self.ending && self.in_flight == 0 && self.stream.unsent_bytes() == 0
     }

@@ -14,7 +14,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 use super::connection::{Appetite, Arrival};
-use super::room::{ROOMS_A_SHARD, Seat, room_of};
+use super::room::{ROOMS_A_SHARD, room_of};
 use crate::runtime::mailbox::Mailbox;
 
 /// The most requests that wait for one shard's thread. Beyond that, only modest clients are served.
@@ -39,10 +39,8 @@ pub struct Exchange {
     homes: Mutex<Vec<(GroupId, usize)>>,
     /// Rises when a shard is added or `homes` changes.
     version: AtomicUsize,
-    /// How many cores the shards and their I/O threads may use, if there are several shards.
-    cores: AtomicUsize,
-    /// How many shards would have a use for I/O threads at present.
-    pub(super) busy_shards: AtomicUsize,
+    /// The most I/O threads that each shard may use when it is busy, if there are several shards.
+    io_threads: AtomicUsize,
     /// How many shards there are besides the first.
     further_shards: AtomicUsize,
     /// The size of the large values in requests that wait for a shard.
@@ -68,8 +66,6 @@ struct ShardQueues {
 #[derive(Clone)]
 pub struct RoomQueues {
     pub entrance: Mailbox<Arrival>,
-    /// The connections that come from other shards.
-    pub moved: Mailbox<Box<Seat>>,
     /// It is bounded by the connections' windows, and wakes whichever thread has the room.
     pub replies: Mailbox<(ClientId, Response)>,
 }
@@ -103,25 +99,15 @@ impl Exchange {
         self.further_shards.load(Relaxed)
     }
 
-    /// Lets the shards have I/O threads only for those of the node's `cores` that the busy shards' own threads leave. They
-    /// already divide the sockets among them, and a thread more would only make them wait for a core.
+    /// Lets the shards have I/O threads only for those of the node's `cores` that their own threads leave. They already
+    /// divide the sockets among them, and a thread more would only make them wait for a core.
     pub fn share_cores(&self, cores: usize) {
-        self.cores.store(cores, Relaxed);
+        let shards = self.further_shards() + 1;
+        self.io_threads.store(cores.saturating_sub(shards).div_ceil(shards), Relaxed);
     }
 
     pub(super) fn most_io_threads(&self) -> usize {
-        let busy = self.busy_shards.load(Relaxed).max(1);
-        if self.further_shards() == 0 {
-            usize::MAX
-        } else {
-            self.cores.load(Relaxed).saturating_sub(busy) / busy
-        }
-    }
-
-    /// Passes a connection to one of the shard's rooms, which `turn` chooses.
-    pub(super) fn move_seat(&self, seat: Seat, shard: usize, turn: usize) {
-        let rooms = &self.shard(shard).rooms;
-        rooms[turn % rooms.len()].moved.post(Box::new(seat));
+        if self.further_shards() == 0 { usize::MAX } else { self.io_threads.load(Relaxed) }
     }
 
     pub fn set_homes(&self, homes: Vec<(GroupId, usize)>) {

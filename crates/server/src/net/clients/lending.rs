@@ -94,11 +94,6 @@ impl Lending {
         if now < self.lent_until { self.threads } else { 0 }
     }
 
-    /// Whether the shard has more to do than one thread easily can.
-    pub fn is_busy(&self, now: Instant) -> bool {
-        now < self.lent_until
-    }
-
     fn note_share(&mut self, now: Instant, share: f32) {
         if share >= if now < self.lent_until { RECALL_BELOW } else { LEND_ABOVE } {
             self.lent_until = now + RECALL_AFTER;

@@ -13,7 +13,6 @@ mod forecast;
 mod hoarding;
 mod incomplete;
 mod io_thread;
-mod leaning;
 mod lending;
 mod room;
 mod room_set;
@@ -22,7 +21,6 @@ mod testing;
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -51,8 +49,6 @@ pub struct Clients {
     lent_to: usize,
     shared: Arc<Shared>,
     lending: Lending,
-    /// Whether the exchange counts this shard as busy.
-    is_loaded: bool,
     /// The requests that other threads have read for this shard.
     requests: Mailbox<(ClientId, Request)>,
     /// What the driver's queue held after the last [`Clients::receive`].
@@ -107,7 +103,6 @@ impl Clients {
             lending: Lending::new(io_threads, Instant::now()),
             inline: RoomSet::new(inline, 1),
             lent_to: 0,
-            is_loaded: false,
             requests,
             received: 0,
             received_bytes: 0,
@@ -139,11 +134,6 @@ impl Clients {
     /// Whether I/O threads serve the sockets at present.
     pub fn is_lent(&self) -> bool {
         self.lent_to > 0
-    }
-
-    /// Whether the driver's thread is kept busy, and has no I/O threads to share the work.
-    pub fn is_busy_without_help(&self) -> bool {
-        self.is_loaded && !self.is_lent()
     }
 
     /// Whether more requests can be taken without waiting for any event.
@@ -201,10 +191,6 @@ impl Clients {
     pub fn follow_load(&mut self, now: Instant, requests: usize) {
         let spent = IoTime { cpu: self.shared.cpu_time(), work: self.shared.work_time() };
         let threads = self.lending.threads_wanted(now, requests, spent);
-        if std::mem::replace(&mut self.is_loaded, self.lending.is_busy(now)) != self.is_loaded {
-            let change = if self.is_loaded { AtomicUsize::fetch_add } else { AtomicUsize::fetch_sub };
-            change(&self.exchange().busy_shards, 1, Relaxed);
-        }
         self.lend_to(match self.io_threads {
             IoThreads::Fixed(_) => threads,
             IoThreads::WhenBusy(_) => threads.min(self.exchange().most_io_threads()),
@@ -244,7 +230,6 @@ mod tests {
     use std::thread;
 
     use bytes::{Bytes, BytesMut};
-    use rightlink_tree::GroupId;
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, frame};
 
     use super::*;
@@ -353,63 +338,13 @@ mod tests {
     fn shards_lend_their_rooms_only_if_the_node_has_cores_to_spare() {
         let (driver, readings) = (EventLoop::new().unwrap(), Readings::default());
         let mut first = Clients::new(IoThreads::WhenBusy(4), &driver, &readings).unwrap();
-        let mut second = first.for_shard(1, &driver, &readings).unwrap();
+        let _second = first.for_shard(1, &driver, &readings).unwrap();
         let now = Instant::now();
-        for (second_has, cores, threads) in
-            [(0, 2, 1), (0, 5, 4), (MAX_QUEUE, 2, 0), (MAX_QUEUE, 3, 0), (MAX_QUEUE, 6, 2)]
-        {
+        for (cores, threads) in [(2, 0), (3, 1), (6, 2)] {
             first.exchange().share_cores(cores);
-            second.follow_load(now, second_has);
             first.follow_load(now, MAX_QUEUE);
-            assert_eq!((first.lent_to, first.is_busy_without_help()), (threads, threads == 0));
+            assert_eq!(first.lent_to, threads);
         }
-    }
-
-    #[test]
-    fn a_connection_follows_its_requests_to_their_shard_and_keeps_its_party() {
-        let (mut driver, readings) = (EventLoop::new().unwrap(), Readings::default());
-        let first = Clients::new(0.into(), &driver, &readings).unwrap();
-        let second = first.for_shard(1, &driver, &readings).unwrap();
-        first.exchange().set_homes(vec![(GroupId(0), 0), (GroupId(1), 1)]);
-        let (mut socket, mut arrival) = testing::connect();
-        let mut quota = Quota::of_this_process();
-        arrival.stream.charge_to(quota.share_for(Party::Named("scanner".into()), 0).unwrap());
-        first.entrances()[0].post(arrival);
-        let (mut shards, mut input) = ([first, second], BytesMut::new());
-        let mut ask = |id, group| {
-            let mut out = Vec::new();
-            Request { group: Some(GroupId(group)), ..Request::new(id, Op::Get { key: Bytes::new() }) }
-                .encode_frame(&mut out);
-            socket.write_all(&out).unwrap();
-            let (deadline, mut asker) = (Instant::now() + PATIENCE, None);
-            while asker.is_none() {
-                assert!(Instant::now() < deadline, "a request was lost");
-                for (number, shard) in shards.iter_mut().enumerate() {
-                    let mut queue = VecDeque::new();
-                    shard.wait(&mut driver, Some(Instant::now()));
-                    shard.receive(&mut queue);
-                    for (client, request) in queue {
-                        assert_eq!(number, group as usize);
-                        shard.reply(client, Response::plain(request.id, Outcome::Value(None)));
-                        asker = Some(client);
-                    }
-                }
-            }
-            [0, 1, 0].into_iter().for_each(|shard| shards[shard].flush());
-            let mut bytes = [0; 256];
-            let len = socket.read(&mut bytes).unwrap();
-            input.extend(&bytes[..len]);
-            assert_eq!(
-                Response::decode(frame::split(&mut input, MAX_CLIENT_FRAME).unwrap().unwrap()).unwrap().id,
-                id
-            );
-            asker.unwrap()
-        };
-        let groups = [0, 1].into_iter().cycle().take(21).chain([1; 10]).chain([0; 10]);
-        let askers = Vec::from_iter((1..).zip(groups).map(|(id, group)| ask(id, group)));
-        let rooms = Vec::from_iter(askers.iter().map(|&client| room::room_of(client) / ROOMS_A_SHARD));
-        assert_eq!(rooms, [vec![0; 27], vec![1; 10], vec![0; 4]].concat());
-        assert!(askers.iter().all(|client| client.party() == askers[0].party()));
     }
 
     #[test]

@@ -13,9 +13,8 @@ use rightlink_tree::{prefetch, prefetch_bytes};
 use rightlink_wire::{Outcome, Response};
 use slab::Slab;
 
-use super::connection::Connection;
-use super::dispatch::{Dispatcher, Exchange, RoomQueues};
-use super::leaning::Leaning;
+use super::connection::{Arrival, Connection};
+use super::dispatch::{Dispatcher, RoomQueues};
 use crate::meter::{Meter, Readings};
 use crate::net::listener::Share;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
@@ -72,12 +71,11 @@ pub struct Room {
     scratch: Vec<u8>,
 }
 
-pub struct Seat {
+struct Seat {
     client: ClientId,
     /// See [`Arrival::shard`].
     named_shard: usize,
     connection: Connection,
-    leaning: Leaning,
     listed_to_read: bool,
     listed_to_write: bool,
 }
@@ -88,11 +86,7 @@ impl Room {
         Ok(Room {
             number,
             registry: events.registry()?,
-            queues: RoomQueues {
-                entrance: events.mailbox(),
-                moved: events.mailbox(),
-                replies: events.mailbox(),
-            },
+            queues: RoomQueues { entrance: events.mailbox(), replies: events.mailbox() },
             departed: None,
             just_departed: VecDeque::new(),
             seats: Slab::new(),
@@ -150,7 +144,6 @@ impl Room {
                         return Some(RequestQueue::response_when_full(request.id));
                     };
                     meter.note_request(now, seat.client, &request);
-                    seat.leaning.note_request(shard, appetite);
                     dispatcher.push(shard, seat.client, request);
                     None
                 });
@@ -203,7 +196,7 @@ impl Room {
     }
 
     /// One write for each connection that has replies, however many.
-    pub fn flush(&mut self, exchange: &Exchange) {
+    pub fn flush(&mut self) {
         let mut slots = mem::take(&mut self.to_write);
         for slot in slots.drain(..) {
             let Some(seat) = self.seats.get_mut(slot) else { continue };
@@ -212,13 +205,6 @@ impl Room {
             self.settle(slot, result);
             if let Some(seat) = self.seats.get_mut(slot) {
                 seat.listed_to_write = false;
-                let elsewhere = seat.leaning.shard().filter(|&shard| shard != self.number / ROOMS_A_SHARD);
-                // No reply is on its way to this room, so the connection can take another id.
-                if let Some(shard) = elsewhere.filter(|_| seat.connection.is_idle())
-                    && seat.connection.stream.unwatch(&self.registry).is_ok()
-                {
-                    exchange.move_seat(self.seats.remove(slot), shard, slot);
-                }
             }
         }
         slots.append(&mut self.to_write);
@@ -228,45 +214,35 @@ impl Room {
     }
 
     fn seat_arrivals(&mut self) {
-        let (mut arrivals, mut moved) = (VecDeque::new(), VecDeque::new());
+        let mut arrivals = VecDeque::new();
         self.queues.entrance.take_all(&mut arrivals);
-        self.queues.moved.take_all(&mut moved);
-        for arrival in arrivals {
-            let is_gateway = arrival.stream.pass().is_some_and(|pass| pass.identity().role == Role::Machine);
-            let own_number = arrival.stream.share().map_or(0, Share::party_number);
-            let party = u64::from(if is_gateway { ClientId::LOCAL_PARTY } else { own_number });
-            let flag = if arrival.future_cluster.is_some() { UNBOUND } else { 0 };
-            self.seat(party << PARTY_SHIFT | flag, arrival.shard, Connection::new(arrival));
-        }
-        for seat in moved {
-            self.seat(seat.client.0 / UNBOUND * UNBOUND, seat.named_shard, seat.connection);
+        for mut arrival in arrivals {
+            let slot = self.seats.vacant_key();
+            if slot >= MAX_SLOTS || arrival.stream.watch(&self.registry, Token(slot)).is_err() {
+                continue;
+            }
+            let Some(client) = self.new_id(slot, &arrival) else { continue };
+            let (named_shard, connection) = (arrival.shard, Connection::new(arrival));
+            self.seats.insert(Seat {
+                client,
+                named_shard,
+                connection,
+                listed_to_read: false,
+                listed_to_write: false,
+            });
+            self.list(slot);
         }
     }
 
-    /// `high_bits` are the party and the flag of the client's id.
-    fn seat(&mut self, high_bits: u64, named_shard: usize, mut connection: Connection) {
-        let slot = self.seats.vacant_key();
-        if slot >= MAX_SLOTS || connection.stream.watch(&self.registry, Token(slot)).is_err() {
-            return;
-        }
-        let Some(client) = self.new_id(slot, high_bits) else { return };
-        let leaning = Leaning::default();
-        self.seats.insert(Seat {
-            client,
-            named_shard,
-            connection,
-            leaning,
-            listed_to_read: false,
-            listed_to_write: false,
-        });
-        self.list(slot);
-    }
-
-    fn new_id(&mut self, slot: usize, high_bits: u64) -> Option<ClientId> {
+    fn new_id(&mut self, slot: usize, arrival: &Arrival) -> Option<ClientId> {
+        let is_gateway = arrival.stream.pass().is_some_and(|pass| pass.identity().role == Role::Machine);
+        let own_number = arrival.stream.share().map_or(0, Share::party_number);
+        let party = u64::from(if is_gateway { ClientId::LOCAL_PARTY } else { own_number });
+        let flag = if arrival.future_cluster.is_some() { UNBOUND } else { 0 };
         (0..SERIALS).find_map(|_| {
             self.last_serial += 1;
             let seat = (self.last_serial << SLOT_BITS | slot as u64) << ROOM_BITS | self.number as u64;
-            let id = ClientId(high_bits | (seat % UNBOUND));
+            let id = ClientId(party << PARTY_SHIFT | flag | (seat % UNBOUND));
             (!self.owed_to_departed.contains_key(&id)).then_some(id)
         })
     }
@@ -353,7 +329,7 @@ mod tests {
         let answer = |value: &'static str| Response::plain(1, Outcome::Value(Some(value.into())));
         room.reply(first, answer("for the first"));
         room.reply(second, answer("for the second"));
-        room.flush(&Exchange::default());
+        room.flush();
         room.seats[slot_of(second)].connection.stream.socket().shutdown(Shutdown::Write).unwrap();
         let mut received = Vec::new();
         socket.read_to_end(&mut received).unwrap();
@@ -372,7 +348,7 @@ mod tests {
         let answer = Response::plain(1, Outcome::Value(None));
         for _ in 0..2 {
             room.reply(client, answer.clone());
-            room.flush(&Exchange::default());
+            room.flush();
             std::thread::sleep(Duration::from_millis(20));
             read(&mut room, &events, &mut VecDeque::new());
         }

@@ -122,7 +122,7 @@ impl RoomSet {
                 bytes += large_reply_bytes(&response);
                 room.reply(client, response);
             }
-            room.flush(exchange);
+            room.flush();
             exchange.note_written(bytes);
         }
     }
