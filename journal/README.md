@@ -51,7 +51,7 @@ that the work began from.
 | [installing](installing.md) | Packages, a StatefulSet that keeps the mark, and what two cores showed |
 | [gateway-threads](gateway-threads.md) | A gRPC connection stays on one thread, which has its own client |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
-| [a-core-for-each-shard](a-core-for-each-shard.md) | Pinning, connections that follow their requests, one cache, and guided builds |
+| [a-core-for-each-shard](a-core-for-each-shard.md) | Pinning and connections that follow their requests, which lost; one cache for all shards; guided builds |
 | [short-turns](short-turns.md), [more-cores](more-cores.md) | Naps, long turns and pinning, and shards: several protocol threads in one node |
 | [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [pipelined-tail](pipelined-tail.md) | The tail at 900,000 a second: the generator, the number of shards, and cold reads |
@@ -169,6 +169,7 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 
 | Patch | Holds | Entry |
 |---|---|---|
+| [a-core-for-each-shard](patches/a-core-for-each-shard.patch) | Pinned shards, connections that follow their requests, and more shards by default | a-core-for-each-shard |
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
 | [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |

@@ -19,7 +19,9 @@ These runs are of `62ea5b78` on an idle EPYC, with no time stolen. Each is one r
 
 Two pinned shards peaked at 1,460,000 a second, and one unpinned at 1,060,000. A second's p99 is the groups' mean, weighted by their requests.
 
-## The design
+## What we built
+
+Only the last row is in the product. [The patch](patches/a-core-for-each-shard.patch) has the rest, and three shards for every four cores as the default.
 
 | Question | Choice, and why |
 |---|---|
@@ -29,3 +31,45 @@ Two pinned shards peaked at 1,460,000 a second, and one unpinned at 1,060,000. A
 | How does a scanner reach its shard with one handshake? | After six requests in a row for another shard, the idle connection moves there with its TLS state. Routes need not name shards |
 | Who gets I/O threads? | Busy shards share the cores that idle ones leave, so one busy group can have four. Before, each shard had a fixed part |
 | Who gets the cache? | A shard borrows what the others leave of their limits. The sum of the limits is unchanged, so the bound on memory is too |
+
+## What it did
+
+These runs are of one sitting on an idle EPYC, with next to no time stolen. *Built* is the design above without link-time optimisation, with two shards on 8 cores and four on 18. *Guided* is that with [a profile](#guided-builds) and cheaper cold reads.
+Both write [the log and the watermark at once](one-wait-for-the-disk.md). **Each is one run,** of 5 or 8 s unless it says otherwise, and no answer was wrong. Two earlier sittings had up to four of the 8 cores stolen, and are left out.
+
+| 170,000/s from 9,000 scanners with TLS | Failed | Median lookup, ms | p99 of each second, ms |
+|---|---|---|---|
+| `49cb1986`, with one shard | 0 | 3.7 | 111, 77, 43, 15, 8.1, 8.6, 6.7, 6.6 |
+| Guided, with one shard | 0 | 3.1 | 104, 37, 19, 8.6, 6.6, 6.6, 7.2, 6.7 |
+| Built | **91,884** | 220 | 275, 155, 88, 80, 80, 79, 74, 73 |
+| Guided | **61,969** | 31 | 144, 207, 91, 78, 65, 60, 51, 38 |
+| Built, but no connection moves | 0 | 6.7 | 186, 195, 59, 55, 28, 12, 14, 12 |
+
+| Pipelined | `49cb1986` | Built | Guided |
+|---|---|---|---|
+| The peak on 8 cores in the last half of the run, thousands/s | 1,176 | 1,210 | 1,365 |
+| One depot's peak on 18 cores | 685 | | 660 |
+| 900,000/s: median lookup pinned; not pinned, ms | | 14; 7.3 | 3.2; not run |
+
+For 130 s at 900,000/s, the guided build had these p99s in each 10 s: 72, 18, 16, 14, 15, 15, 26, 23, 54, 224, 146, 136 and 377 ms. None failed, and memory peaked at 1,263 of its 1,280 MiB.
+An operation cost 8.5 µs, which left 0.3 of the 8 cores idle. The disk's threads used 1.7 cores of the two that they had, and nine of them were waiting for one on average.
+
+- **Moving connections was a wrong guess.** We wanted to save the hand-over between threads. But a scanner's socket costs several times what its request does, and dealing sockets in turn is what spreads that cost. After the moves, the busiest shard was full while the six used four cores between them.
+  The planner then moved more edges, and scanners dialled 18,000 times where they had dialled 6,000 to 10,000.
+- **Pinning showed no gain once the node did it.** With scanners the shards waited for cores as if unpinned, so they had given theirs up. We think that a node with no pinned shard ran its handshakes there. In the long run, the two cores that were left were too few.
+- **I/O threads for the cores of idle shards did nothing for one depot.** The other shards serve pipelined sockets, so they are not idle. That rule also left the default number of shards with no I/O threads where they had had one each.
+- **Two shards stay worse than one for scanners,** so the default is unchanged.
+
+## What stands in the way
+
+| Aim | The measurement | The next design |
+|---|---|---|
+| 900,000/s within 10 ms for minutes | At 8.5 µs, that is all 8 cores. It is 7.7 before reads go cold, and 4.8 at the peak, where batches are large | Less work for each turn. No function but `memmove` has 3% of the profile, so encoding replies straight from the leaf cannot give more than about a tenth. We did not build it |
+| The first seconds | Every run's first second has a p99 of 56 ms or more, which decides its first 10 s. A scattered preload of 4 million had 17 and 26 in its first two seconds | Deal each depot's last leaf by the depot's size when a bulk load ends |
+| Scanners with several shards | One shard's I/O threads are a pool, and shards' threads are not | Give the sockets to one pool for the node, and only pipelined ones to the shards |
+| One depot | Its group's threads were 90% busy while over half of the cores idled, and a fifth of its requests were forwarded | Serve reads from a lent leaf on other threads. We did not build it |
+
+## Guided builds
+
+`tools/build-guided` records a profile under the standard workload, an import, a backup and a check, and builds again with it. Guided builds served 13% more at the peak above, in one pair that differed in more than the profile. Earlier pairs used 2 to 16% less processor time.
+We ran it only with the profile `release`, and did not time the commands that it does not train, such as a restore or gRPC. So the packages are not built that way by default.

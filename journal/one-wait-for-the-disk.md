@@ -29,6 +29,24 @@ That also settles which log a copy belongs to. One from before another start, or
 
 The slots are now written directly, as the log is.
 
+## What it gained
+
+One build had a switch for the copy. **The gain is clear only on a slow disk,** and each figure is one run.
+
+| Load | In turn | At once |
+|---|---|---|
+| An idle client's median insert on an idle EPYC, ms. `49cb1986` took 1.33 | 1.39 | 1.33 |
+| The same on a Xeon whose disk and cores others kept busy, in four pairs | 4.6, 389, 2.9, 3.3 | 0.92, 1.2, 1.6, 1.1 |
+| 60,000/s there: how much longer an insert took than a lookup, ms | 2.7, 4.1, 1.5 | 1.4, 1.2, 1.2 |
+| The same: CPU, µs | 16, 16, 19 | 20, 18, 20 |
+| 900,000/s on two shards on the EPYC: the same difference, ms | 2.6 | 1.8 |
+| The same: cores in the log's threads; MB/s written | 0.68; 288 | 0.84; 357 |
+| The same: the median lookup, ms. That load was near the peak, and the second run had not worked off its first backlog | 3.8 | 14 |
+
+Quicker commits are more frequent, and each wakes one more thread. So the price is a tenth more processor time under a light load, and a quarter more bytes under a heavy one.
+Two exchanges and a sync take 0.52 ms on the EPYC, so **an idle insert is still 2.6 times its floor,** or 1.7 in the one run of a guided build, which took 0.87 ms. Waking a thread there takes some 50 µs, and an insert wakes 26 on three nodes.
+The next design has the machine's thread submit both writes, and poll for a moment before it sleeps.
+
 ## What checks it
 
 `disk/tests/disk/copies.rs` cuts the power at each step of a start that completes a log. The disk's seeded test now upgrades to format 10 early in each seed that has a watermark.
