@@ -43,6 +43,24 @@ Three nodes on 8 cores of a quiet EPYC, at 600,000 operations a second with `--c
 | New, from the device | 6.5 | 1.81 | 4.51 | 589 | 59 | 0 |
 
 On that host the three protocol threads were 90% busy from the first second, when the p99 was already 50 ms. So these runs say what reads cost, and little about the tail.
+A page now costs the readers 11 µs from the system's cache and 28 from the device, against floors of 2.3 and 6.4. The changes were measured only together.
+
+### Five minutes at 900,000 a second: not reached
+
+These had `--shards 2`, and [pinned shards](a-core-for-each-shard.md) in the new program, which again had no LTO. **The host withheld about four cores throughout, and every run was overloaded from its first span,** so they neither show nor rule out the target. No answer was wrong.
+
+| | Served a second | CPU an operation in the first span; the last, µs | Of the last: protocol threads; readers; store | Pages for 100 operations at the end |
+|---|---|---|---|---|
+| New, 300 s, default cache | 628,000 | 7.8; 12.0 | 8.7; 1.7; 1.1 | 9.8 |
+| New, 60 s, from the device, 512 MiB | 645,000 | 7.8; 12.7 | 7.6; 3.8; 0.6 | 8.7 |
+| `49cb1986`, the same | **737,000** | 6.9; 11.1 | 6.1; 4.1; 0.5 | 7.0 |
+
+So the old release served more from the device, and we did not find out why. There are two suspects.
+
+- Pinning leaves two cores for all other threads. At this rate the readers need 63,000 × 28 µs, which is 1.8 cores by itself. The old release's readers could take any core.
+- The workload has only seven old reads in 100 operations, so some pages were read for requests that then failed, or were read twice. The old release at least cached those.
+
+The next step is to repeat this without steal, with and without pinning. After that, one `io_uring` for the readers would hand the device a batch in one call, and skip the system's cache.
 
 ## What was not kept
 
@@ -50,7 +68,8 @@ On that host the three protocol threads were 90% busy from the first second, whe
 23,222 requests failed. From the device it gained nothing. It is also unsafe, since on this kernel `RWF_NOWAIT` starts the read that it misses, and so can wait for a stalled device. It would need `cachestat` first.
 
 **Sealing in spite of late writes.** We expected that late uploads keeping leaves from being sealed was a fault. But a segment of a young tree is crowded again by the time that the tree's age has doubled, and a leaf is now as cheap to read as a segment.
-The danger is the opposite. A leaf of a tree that is t seconds old gets a late write every 0.4 t seconds, whatever the rate. So all runs ripen together at about 260 s, and one segment a tick in each group is then twenty times the inflow. Hence the pace.
+The danger is the opposite. A leaf of a tree that is t seconds old gets a late write every 0.4 t seconds, whatever the rate. So by arithmetic most runs ripen together at about 260 s, and one segment a tick in each group is then several times the inflow. Hence the pace.
+In the long runs, lucky runs of leaves were sealed from 90 s on, and at most 14 segments a second. We have no long run without the pace.
 
 **Closing bug 27.** A read that is only started needs no thread, but its error can only be learned by waiting for it, and the scrub's direct reads cannot be started so. That still needs `io_uring`.
 
@@ -73,6 +92,9 @@ Bytes for each record and replica, from each thread's count in `/proc`. These ar
 |---|---|---|---|---|---|
 | 4 KiB values, 10,000 a second | 4,317 | 32 | 7,306 | 4,440 | 2.6 |
 | `bench --preload` of 8 million values of 16 bytes | 76 | 20 | 77 | 40 | 4.3 |
+
+On an idle EPYC without steal, three `dd` at once wrote 802 to 899 MB/s each. In one overloaded run of 6 s each, with `--shards 2`, the new program stored 185 MB/s of 4 KiB values and 174 of 64 KiB, and `49cb1986` 194 and 182. That is 21 to 23%.
+The protocol threads took 70 to 76% of the processor time, and in a profile of 4 KiB values copying led by far.
 
 Large values cannot reach 40% of `dd` while they are written 2.6 times. By reading, the store's excess is leaves that are saved while they look quiet, and then filled or split and saved again. Leaving an edge for the checkpoint should bring that to about 2.1, at the price of larger checkpoints.
 Beyond that a page must refer to values where the log wrote them. A preload's records are logged with their ids, written as leaves, and written again as segments.
