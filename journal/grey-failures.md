@@ -21,8 +21,10 @@ Three real nodes in network namespaces, with 64 scanners at 1,000 operations a s
 | 3% | 3.9 s | It led nothing to the end, and `status` named the cause |
 | 1% on all three | No probation | |
 
+With 512 scanners at 5,000 a second, a link that was cut to 10 Mbit/s lost its leads after 0.9 s, and failed every exam. No request failed, and after the first stall of 1.4 s the slowest request took 53 ms.
+
 `slow_machines.rs` in the simulator has these cases for 3 and 9 machines, and the random seeds mix lossy and thin links with the other faults.
 
 ## What is left
 
-A thin link is found only once it delays heartbeats by 20 ms. If the narrow place is the machine's own interface, Linux keeps that queue short. At 10 Mbit/s and 5,000 operations a second the round trip was 8 ms, nobody was accused, and half the requests were shed.
+A thin link is found only once it delays heartbeats by 20 ms. If the narrow place is the machine's own interface, Linux keeps that queue short. With only 64 scanners in that run, the round trip was 8 ms, nobody was accused, and half the requests were shed.

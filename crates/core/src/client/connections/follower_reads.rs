@@ -4,6 +4,7 @@
 //! A follower that has returned accepts connections while it replays its log, and may then be minutes behind. So after any trouble
 //! it gets a group's reads only once it has served a *trial*, which is a lookup that nobody waits for.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
@@ -28,8 +29,8 @@ const BURST_QUEUE: usize = 256;
 /// It has become a lasting overload when the leader's answers take this long.
 const LASTING_DELAY: Duration = Duration::from_millis(25);
 
-/// A queue of this many milliseconds is a backlog.
-const BACKLOG_MILLIS: u16 = 10;
+/// A queue of this many milliseconds is a backlog. A longer one is an overload, which the client's window must get to see.
+const BACKLOG_MILLIS: RangeInclusive<u16> = 10..=100;
 /// What a machine has said of its queue is believed for this long.
 const QUEUE_LIFE: Duration = Duration::from_millis(100);
 
@@ -173,7 +174,7 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Choice {
         let backlog = self.machine(read.members.leader).offload.queue_millis(now).unwrap_or(0);
-        if backlog < BACKLOG_MILLIS {
+        if !BACKLOG_MILLIS.contains(&backlog) {
             return Choice::Nobody;
         }
         let mut best = (Choice::Nobody, backlog / 2);
