@@ -392,7 +392,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | partly fixed |
 | [558](bug-558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
 | [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
-| [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | partly fixed |
+| [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | fixed |
 | [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
 | [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
 | [401](bug-401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |

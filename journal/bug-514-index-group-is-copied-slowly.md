@@ -1,6 +1,6 @@
 # Bug 514: a group of the index is copied slowly after a burst
 
-Status: partly fixed. A group of small leaves is still copied slowly.
+Status: fixed
 
 **Found by** the audit's story `parcels-in-motion`, with seed 902.
 
@@ -21,6 +21,7 @@ A timed drain after a burst never exceeded its limit of 15 s on any program. In 
 
 **Wrong guesses.** We suspected the new proof of a newcomer's disk, the new measure of spare memory, and the throttle.
 
-**What is left.** A copy reads two pages at a time, however small they are, so that clients' reads never queue behind many. With leaves of 32 records and 1 ms for each read, a group moved at 0.7 MiB/s at rest, and at 0.4 MiB/s under 3,000 inserts a second. We made no attempt to speed that up.
-`tests/known-issues/514-index-group-is-copied-slowly.py` replaces the timed drain and has its limit. With 3 ms for each read, its drain took 27 s.
-A group whose leaves all change is still fetched up to three times, and a copy to a machine that is being drained still runs to its end.
+**The second cause.** A copy read two pages at a time, however small they were, so that clients' reads never queued behind many. With leaves of 32 records and 1 ms for each read, a group moved at 0.7 MiB/s at rest, and at 0.4 MiB/s under 3,000 inserts a second. It now reads eight at a time if they have at most 16 KiB.
+`tests/known-issues/fixed/514-index-group-is-copied-slowly.py` replaces the timed drain and has its limit. With 3 ms for each read, its drain took 27 s. On a crowded computer it took 46 s without this change and 11 s with it, in one run each.
+
+**What is left.** A group whose leaves all change is still fetched up to three times, and a copy to a machine that is being drained still runs to its end.

@@ -3,7 +3,7 @@
 The leaves are small, and each read of a disk takes 3 ms. There is no control, since a starved computer would fail that too.
 """
 
-# fails always
+# passes
 
 import json
 import time
