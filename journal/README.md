@@ -176,6 +176,7 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
 | [inline-excerpts](patches/inline-excerpts.patch) | Reading the system's cache on the protocol thread | cold-reads |
 | [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |
+| [longer-stays](patches/longer-stays.patch) | Fewer moves while disks fill, and of the busiest depot | many-extents |
 | [machine-thread-switches](patches/machine-thread-switches.patch) | A switch for each change to the machine's thread | machine-thread |
 | [overdue-commits](patches/overdue-commits.patch) | Ways to refuse writes while a commit is overdue | Bug 55 |
 | [price-of-a-full-spot](patches/price-of-a-full-spot.patch) | A higher price for moving the busiest depot | peak-on-separate-machines |

@@ -63,3 +63,47 @@ A scan and a count that read ahead must end as plain ones do. Seeds 0 to 99 pass
 | `WatchIgnoresCoverage`, `ReadAheadSkipsGap` | `watch-beside-a-dead-group` |
 | `WatchIgnoresRemovals` | `watch-tells-of-expiry` |
 | `WatchForgetsReceipts` | `watch-after-a-rollback` |
+
+## What it costs
+
+`tools/measure-extents` stores the same records on twelve nodes twice: with no moves, and with a move after every second record. It checks every count and listing. The build was `b1010563` before its last rebase.
+The larger size is **one run on a busy computer**, with a load average of about 140. Brackets have the store with no moves.
+
+| | 20,000 extents, quiet computer | 200,000 extents, 400,000 records | Aim |
+|---|---|---|---|
+| Count | 0.06 s (0.03) | 1.5 s (0.05) | 3 s |
+| Export | 0.13 s (0.11) | 3.3 s (1.0) | 10 s |
+| Full backup | 0.35 s (0.30) | 8.5 s (0.5) | 10 s |
+| Empty increment | 0.12 s (0.06) | 1.9 s (0.1) | |
+| First feed | 0.44 s (0.53) | 9.4 s (4.6) | 10 s |
+| Its cursor | 399 bytes | 399 bytes | 100 KB |
+| The nodes' cores when idle, and with an idle follower | 0.11 and 0.17 | 0.41 and 0.39, which is noise | 0.1 more |
+| p99 of old reads | **125 to 142 ms** (4 to 5), at 100,000/s | **1.4 s** (36 ms) with a tenth of the reads old, at 30,000/s | 1.5 times |
+
+With all reads old, the larger store had a p99 of 13 s, and 118,373 requests failed. None was answered wrongly.
+Two runs with 40,000 extents put the follower at 0.10 of a core, which is just the limit. Its questions keep the machines from going quiet.
+A walk still costs something for each extent, so the three aims of 10 s would be missed at ten times the size. We have not tried that, nor 300 nodes.
+
+## What is left
+
+**Old reads.** We infer two causes, and have tested neither. A client learns one route for each miss, and only a thirty-second of its window may be without a route. It also forgets routes beyond 16,384.
+We would answer each miss with some 64 neighbouring runs from the machine's copies, and let a client keep 256,000.
+
+**Fewer extents.** To keep disks within 5% of what they hold *now* spends most of a month's moves while they are nearly empty.
+[The patch](patches/longer-stays.patch) lets a machine get ahead by a share of what it will hold after a month, and favours machines that lag. It has switches in the environment, and a test, `study`, that prints these figures. They are of the planner's model, for the first 30 days of 300 machines at 500,000/s. The mean disk ends with about 505 GB.
+
+| `SHARE` | `FILLED` | `K`, the weight of lagging | Moves | Emptiest disk |
+|---|---|---|---|---|
+| 0.04 | 1.05 | 0 | 33,000 to 35,000 | 190 GB |
+| 0.03 | 1.04 | 0 | 55,000 | |
+| 0.04 | 1.04 | 2 | 49,000 | 350 GB |
+| 0.04 | 1.04 | 8 | 54,500 | 365 GB |
+| 0.05 | 1.04 | 8 | 41,000 | |
+
+The fullest disk stayed near 535 GB where we noted it. None meets the aim of 30,000 moves with disks within 10% of each other.
+That roster's zones were unequal, and each zone has a copy of everything, so its disks could not have been even. The patch's test now has equal zones, and has not been run with them. That comes first, with `SHARE=0 K=0` as the control.
+
+**The busiest depot.** It makes its machine seem slow and every other a better home, so one move leads to the next. The same patch lets it move once a minute, unless its group lacks a member or room. In the model, with its hosts always seeming slow, 150 plans moved it once, and without the rule 150 times.
+The patch also stops writes to the index from making its leaves look like edges. No part of it has run in the simulator or on processes.
+
+Nothing was done about a [sudden load](sudden-load.md), [the survey's memory](bug-152-survey-keeps-every-range.md) or [idle traffic](bug-496-idle-machines-send-too-much.md).
