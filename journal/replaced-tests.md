@@ -1135,3 +1135,4 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 `known_544_*` is now an ordinary test, with the same faults and assertion.
 The machines of the client's unit tests now answer a read with `any_replica` as real followers do, without a route. They used to forward it, which a client would take for a [failed trial](returns.md).
 Tests that cause a copy by an absence that outruns `tail_bytes` now set `tails_for_absentee` to 1, which keeps as little log as before. They are the scripts, `copies.rs`, one of `bounds.rs` and two of `races/memory.rs`.
+The seeds' probes leave out a leaf that begins among the keys that format 10 reserves, as the operator's did already. A put there is rightly refused as bad input, and a lookup is answered without any group.

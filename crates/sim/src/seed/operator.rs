@@ -17,7 +17,7 @@ use rightlink_protocol::roster::REPLICAS;
 use rightlink_tree::{Fact, Fences, Level};
 use rightlink_wire::{Op, Scan};
 
-use super::probe::{Probe, leaves};
+use super::probe::{Probe, is_writable, leaves};
 use super::workload::sequel;
 use super::{Workload, millis, pick};
 use crate::world::{ClientKind, ClientNo, Crash, Ended, Fault, World};
@@ -118,13 +118,8 @@ impl<'a> Operator<'a> {
 
     /// Checks the claim that every key is served: a new client writes to every group that has a leaf, and reads every key.
     fn is_served_as_claimed(&mut self) -> Result<bool, Violation> {
-        let has_tables = self.world.roster().format() >= rightlink_protocol::Format::V10;
-        // Nobody can write between the default table and the others.
-        let is_writable = |key: &[u8]| {
-            !has_tables || !rightlink_wire::is_reserved(key) || rightlink_wire::TableId::of(key).is_some()
-        };
         let homes = leaves(self.world)?.into_iter().map(|leaf| (leaf.group, leaf.fences.low));
-        let homes: BTreeMap<_, _> = homes.filter(|(_, low)| is_writable(low)).collect();
+        let homes: BTreeMap<_, _> = homes.filter(|(_, low)| is_writable(self.world, low)).collect();
         let mut ops: Vec<_> =
             homes.values().map(|key| self.workload.put(Bytes::copy_from_slice(key))).collect();
         ops.push(Op::Scan(Scan::of(&Fences::all())));

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::Limits;
 use rightlink_protocol::client::{Cause, Error};
-use rightlink_protocol::{MachineId, Time};
+use rightlink_protocol::{Format, MachineId, Time};
 use rightlink_tree::{Fact, Level, MAX_KEY_BYTES};
-use rightlink_wire::{FailureKind, Op};
+use rightlink_wire::{FailureKind, Op, TableId, is_reserved};
 
 use super::Workload;
 use crate::world::{ClientKind, Ended, Ticket, World};
@@ -26,6 +26,11 @@ pub fn leaves(world: &mut World) -> Result<Vec<Fact>, Violation> {
     Ok(world.nodes().map(|node| node.fact.clone()).filter(|fact| fact.level == Level::LEAF).collect())
 }
 
+/// Whether users can have this key. From format 10 on, they have none between the default table and the others.
+pub fn is_writable(world: &World, key: &[u8]) -> bool {
+    world.roster().format() < Format::V10 || !is_reserved(key) || TableId::of(key).is_some()
+}
+
 pub struct Probe<'a> {
     pub world: &'a mut World,
     pub workload: &'a mut Workload,
@@ -39,6 +44,11 @@ impl Probe<'_> {
         let door = self.doors[self.rng.usize(..self.doors.len())].clone();
         let client = self.world.add_client(ClientKind::Smart(door));
         self.world.submit(client, op, TIMEOUT)
+    }
+
+    /// Returns the leaves that can be probed at their first key.
+    fn writable<'f>(&self, leaves: &'f [Fact]) -> Vec<&'f Fact> {
+        leaves.iter().filter(|leaf| is_writable(self.world, &leaf.fences.low)).collect()
     }
 
     /// The workload goes on meanwhile.
@@ -56,7 +66,7 @@ impl Probe<'_> {
     pub fn demand_service(&mut self, healthy: &[Fact], lost: &[Fact]) -> Result<(), Violation> {
         let mut probes = Vec::new();
         for (leaves, count, should_serve) in [(healthy, PROBES, true), (lost, 1, false)] {
-            for leaf in self.rng.choose_multiple(leaves.iter(), count) {
+            for leaf in self.rng.choose_multiple(self.writable(leaves), count) {
                 let key = Bytes::copy_from_slice(&leaf.fences.low);
                 let op = if self.rng.bool() { self.workload.put(key) } else { Op::Get { key } };
                 probes.push((leaf, should_serve, self.world.leader_of(leaf.group), self.submit(op)));
@@ -147,7 +157,7 @@ impl Probe<'_> {
 
     /// With every disk full, a read is served and a put is refused as such.
     pub fn demand_reads_only(&mut self, leaves: &[Fact]) -> Result<(), Violation> {
-        for leaf in self.rng.choose_multiple(leaves.iter(), PROBES / 4) {
+        for leaf in self.rng.choose_multiple(self.writable(leaves), PROBES / 4) {
             let key = Bytes::copy_from_slice(&leaf.fences.low);
             let [get, put] = [Op::Get { key: key.clone() }, self.workload.put(key)].map(|op| self.submit(op));
             match (self.wait(get)?.result, self.wait(put)?.result) {
@@ -191,7 +201,7 @@ impl Probe<'_> {
         let key = |leaf: &Fact, n: u32| [&leaf.fences.low[..], &[0, n as u8]].concat();
         let is_roomy =
             |leaf: &&Fact| key(leaf, 255).len() <= MAX_KEY_BYTES && leaf.fences.contains(&key(leaf, 255));
-        let roomy: Vec<_> = healthy.iter().filter(is_roomy).collect();
+        let roomy: Vec<_> = self.writable(healthy).into_iter().filter(is_roomy).collect();
         let Some(leaf) = self.rng.choice(roomy) else { return Ok(()) };
         let (leaf_records, limits) = (self.world.setup().settings.leaf_records, self.world.setup().limits);
         let mut keys: Vec<_> = (0..=leaf_records).map(|n| key(leaf, n)).collect();
