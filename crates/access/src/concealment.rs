@@ -4,13 +4,9 @@
 //! whole leaves, whose fences may be a neighbour's keys.
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Outcome, Response, TABLES_START};
+use rightlink_wire::{Outcome, Response, ordinary_keys};
 
 use crate::{Grant, Pass, Role};
-
-pub(crate) fn before_tables() -> Fences {
-    Fences::new(&[], Some(TABLES_START))
-}
 
 impl Pass {
     /// Returns the least range that has all of its holder's own among these keys of the tree.
@@ -18,7 +14,8 @@ impl Pass {
         match &self.identity().role {
             Role::Scanner(Grant { depots: Some(depots), .. })
             | Role::Proxy(Grant { depots: Some(depots), .. }) => {
-                depots.narrow(&keys.intersect(&before_tables())?)
+                // The keys of the parcel index and of other tables begin as those of the last depot do.
+                depots.narrow(&keys.intersect(&ordinary_keys())?)
             }
             Role::App(grants) => grants.narrow(&keys, |name| self.id_of_table(name)),
             Role::Machine | Role::Admin | Role::Reader | Role::Backup | Role::Scanner(_) | Role::Proxy(_) => {

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use rightlink_core::Depots;
 use rightlink_core::roster::check_table_name;
 use rightlink_tree::Fences;
-use rightlink_wire::{Access, DEFAULT_TABLE, Keys, Scope, TableId, end_of_prefix};
+use rightlink_wire::{Access, DEFAULT_TABLE, Keys, Scope, TableId, end_of_prefix, ordinary_keys};
 
 /// The right to look parcels up, which needs no right to a table.
 pub(crate) const WHERE: &str = "where";
@@ -133,9 +133,7 @@ impl Grants {
     pub(crate) fn narrow(&self, keys: &Fences, id_of: impl Fn(&str) -> Option<TableId>) -> Option<Fences> {
         let ranges = self.tables.iter().flat_map(|grant| {
             let id = id_of(&grant.table);
-            let table = id
-                .map(TableId::keys)
-                .or_else(|| (grant.table == DEFAULT_TABLE).then(crate::concealment::before_tables));
+            let table = id.map(TableId::keys).or_else(|| (grant.table == DEFAULT_TABLE).then(ordinary_keys));
             let wanted = table.and_then(|table| table.intersect(keys));
             let ranges = wanted.as_ref().map(|_| grant.part.ranges(id)).unwrap_or_default();
             ranges.into_iter().filter_map(move |own| {
@@ -417,5 +415,11 @@ mod tests {
         let keys = Fences::new(b"secret", Some(&LOADS.key(b"17/b")));
         assert_eq!(narrow(&keys), Some(Fences::new(&LOADS.key(b"17/"), Some(&LOADS.key(b"17/b")))));
         assert_eq!(narrow(&Fences::new(&LOADS.key(b"18"), None)), None);
+    }
+
+    #[test]
+    fn the_last_depot_does_not_take_in_the_parcel_index() {
+        let grants: Grants = "default/4294967295=read".parse().unwrap();
+        assert_eq!(grants.narrow(&rightlink_wire::index_keys(), |_| None), None);
     }
 }
