@@ -13,6 +13,29 @@ We had expected the copy to be the cause. Timing each node's turns and counting 
 | The throttle measured the usual wait in the backlog after the failure, and then took 45% of the survivors' time | Whatever is copied while requests queue is paid for at the least rate |
 | The dead machine's groups fall unevenly on the survivors | A client that sees a backlog of 10 to 100 ms at a leader, and less than half of it at a follower, reads from the follower |
 
+## Measurements
+
+`tools/measure-failover` with three nodes of one core each on a quiet computer, and pipelined clients at 60% of the peak. The busiest node is away for 5 s. Each pair is one run's slowest request in milliseconds, while the node was away and after its return.
+The aims were 100 ms for a kill and 500 for a freeze or a cut. The computer's speed varies by a fifth between runs.
+
+| Depots | Fault | `62ea5b78` | Since |
+|---|---|---|---|
+| 200 | Kill | 58/716, 83/1,501, 143/1,254 | 49/**162**, 77/51, 91/66 |
+| 200 | Kill, with an empty disk | 107/4,908, and 344,000 failed | 55/**312** |
+| 200 | Freeze | 272/202 | 222/393 |
+| 1 | Kill | 46/434 | 52/33 |
+| 1 | Kill for 15 s, with an empty disk | 33/111 | 42/50 |
+| 1 | Freeze | 241/54 | 239/35 |
+
+No request failed in the last column. Its runs with 200 depots went round backlogs of any length, and those with one depot are from before the last change of the first table.
+Without that change, kills with 200 depots stalled for 0.3 to 2.4 s.
+
+## What is left
+
+- **An empty disk costs up to 300 ms with many depots.** Two survivors at 90% of their capacity pay about 2.3 ms for each megabyte that they send, and 40% of that is copying memory. The next step is to send stored pages without assembling them.
+- **`status` does not say when there is no room for the loss of a zone.** We wrote a note that went by the threads' busy time, and dropped it: they are 98 to 100% busy at every load from 20 to 80% of the peak, because their batches shrink.
+  It needs the cost of a request apart from that of a turn, which could be fitted from the turns' lengths.
+
 ## What lost
 
 - **A follower that is behind answers `BUSY`.** Clients that are written from the protocol's description rely on `any_replica` being answered.
