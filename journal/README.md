@@ -19,6 +19,8 @@ that the work began from.
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
+| [lookups-at-scale](lookups-at-scale.md) | Lookups by parcel share one round, or go by a watermark and say how stale they are |
+| [sorted-index-build](sorted-index-build.md) | The parcel index is built by an external sort, and what its entries cost inserts |
 | [tables](tables.md) | Prefixes after the parcel index, where a range is ended, and rights by name |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the first fixes of lost data left, and what became of each |
@@ -390,7 +392,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [480](bug-480-index-build-stands-still.md) | The index's build stood still on nodes with a small cache | fixed |
 | [481](bug-481-large-values-pass-the-bound.md) | A flood of large values passes the memory bound | partly fixed |
 | [482](bug-482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
-| [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | partly fixed |
+| [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | fixed |
 | [558](bug-558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
 | [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
 | [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | fixed |

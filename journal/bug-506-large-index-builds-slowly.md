@@ -1,6 +1,6 @@
 # Bug 506: the build of a large index slows tenfold
 
-Status: fixed as to memory. The build is as slow as it was.
+Status: fixed. This page is about memory, and [the sorted build](sorted-index-build.md) ended the slowness.
 
 **Found by** an independent stress test. Over 100 million records, the build fell from 220,000 entries a second to 20,000.
 
@@ -29,7 +29,7 @@ A node with a cache of 32 MiB or less also never returned its heap's gaps as it 
 
 **Test.** `tests/known-issues/fixed/506-retention-after-an-index-build.py` has few records but as many segments. A node took 304 and 285 MiB in two runs of `6e911ce4`, so only one of those failed. It took 234 and 221 with the fix. `large_reads_take_turns_while_memory_is_short_unless_they_hang` checks the rule for reads exactly.
 
-`tests/known-issues/506-large-index-builds-slowly.py` shows the slowness, and is expected to fail. With reads of 3 ms, the build over 1.5 million records took 24.4 s with a cache of 1 MiB, and 6.2 s with 256 MiB. Each node read about 95,000 pages. Over 300,000 records it read under 500, and the cache made no difference.
+`tests/known-issues/fixed/506-large-index-builds-slowly.py` showed the slowness. With reads of 3 ms, the build over 1.5 million records took 24.4 s with a cache of 1 MiB, and 6.2 s with 256 MiB. Each node read about 95,000 pages. Over 300,000 records it read under 500, and the cache made no difference.
 
 **Starved groups.** An independent test of the fix found that 64 clients which counted sealed records in one group made a count in a later group of the same node time out. Each tick forgot which reads had waited, and the groups ask in order, so the first took the whole allowance.
 Deferred reads now keep their place in a queue, and each tick reserves its allowance for the oldest. The test is `a_large_read_gets_its_turn_behind_a_flood_that_always_asks_first`.

@@ -1136,3 +1136,10 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 The machines of the client's unit tests now answer a read with `any_replica` as real followers do, without a route. They used to forward it, which a client would take for a [failed trial](returns.md).
 Tests that cause a copy by an absence that outruns `tail_bytes` now set `tails_for_absentee` to 1, which keeps as little log as before. They are the scripts, `copies.rs`, one of `bounds.rs` and two of `races/memory.rs`.
 The seeds' probes leave out a leaf that begins among the keys that format 10 reserves, as the operator's did already. A put there is rightly refused as bad input, and a lookup is answered without any group.
+
+
+## The yardstick for paying debts in one pass
+
+`debts_of_the_same_keys_are_paid_in_one_pass` allowed twice the writes of a whole build. A build now sorts its entries, and sends those 12,000 in 10 writes, while other debts still take 256 to a write. The test now allows twice the 47 writes that one such pass needs at the least, which is no more than a build took before.
+
+`the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass` demanded at least 30,000 entries just after a range delete had cut a leaf unread, whose parts are then estimated. With the leaves that a sorted build makes, the estimate was 29,997. It now demands the exact number before the delete, and again a second after it.

@@ -115,6 +115,15 @@ def test_a_parcel_is_found_at_every_depot_oldest_first(cluster: Cluster) -> None
         assert not max_bytes or all(sum(len(row.value) for row in page.rows) <= max_bytes for page in pages)
     assert not caller.call("Where", parcel=b"1Z").rows
 
+    lookups = [{"parcel": b"1Z9"}, {"parcel": b""}, {"parcel": b"1Z8"}, {"parcel": b"1Z8", "max_staleness_ms": 60_000}]
+    first, empty, whole, stale = caller.call("WhereMany", lookups=lookups).results
+    assert empty.HasField("failure") and not whole.response.HasField("staleness_ms")
+    assert rows_of([whole.response]) == rows_of([stale.response]) == [(Key(1, 0, "1Z8"), b"other")]
+    assert stale.response.HasField("staleness_ms") and stale.response.staleness_ms <= 60_000
+    second = caller.call("Where", parcel=b"1Z9", cursor=first.response.cursor, proof=first.response.proof)
+    assert first.response.proof and rows_of([first.response, second]) == scans[:128]
+    assert failure(lambda: caller.call("WhereMany", lookups=lookups * 251)) == (StatusCode.INVALID_ARGUMENT, REFUSED)
+
 
 def test_every_kind_of_read_gives_receipts_and_checks_them(cluster: Cluster) -> None:
     key = Key(17, MIDNIGHT, "1Z9")

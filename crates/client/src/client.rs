@@ -79,6 +79,8 @@ pub struct Client {
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
     pub(crate) receipt_log: Option<ReceiptLog>,
+    /// See [`Where::known_terms`](crate::Where::known_terms).
+    pub(crate) known_terms: Arc<std::sync::atomic::AtomicU64>,
     pub(crate) reads_at: Option<crate::snapshots::ReadsAt>,
     pub(crate) space: KeySpace,
 }
@@ -131,6 +133,7 @@ impl Client {
             binding,
             principal: None,
             receipt_log: None,
+            known_terms: Arc::default(),
             reads_at: None,
             space: KeySpace::Default,
         })

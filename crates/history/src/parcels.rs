@@ -1,5 +1,7 @@
 //! Lookups by parcel, judged as the lookups by key that they stand for.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_wire::{Op, Outcome, Where, Whereabouts, Write};
@@ -18,7 +20,10 @@ pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op
     let time = FIRST_TIME + rng.u64(..12) * 1_000_000;
     let key = [&rng.u32(DEPOTS).to_be_bytes()[..], &time.to_be_bytes(), parcel.as_bytes()].concat().into();
     match rng.u8(..10) {
-        0..4 => Op::Where(Box::new(Where { parcel: parcel.into(), cursor: Bytes::new(), max_bytes: 0 })),
+        kind @ 0..4 => {
+            let max_staleness = Duration::from_millis([0, 0, 300, 60_000][usize::from(kind)]);
+            Op::Where(Box::new(Where { parcel: parcel.into(), max_staleness, ..Where::default() }))
+        }
         4 => Op::Write { id: None, write: Write::Delete { key } },
         _ => Op::Write { id: None, write: Write::Put { key, value } },
     }
@@ -26,23 +31,27 @@ pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op
 
 impl History {
     /// Each scan that was found is a lookup of its key. An answer that claims to be whole has also found every other key of
-    /// that parcel absent, of those whose operations have ended.
+    /// that parcel absent, of those whose operations have ended. If it states a staleness, it may have done so that much earlier.
+    /// Times must be in microseconds.
     pub(crate) fn record_whereabouts(&mut self, timing: Timing, request: &Where, page: &Whereabouts) {
-        let mut lookups: Vec<_> = page
-            .scans
-            .iter()
-            .map(|(key, value)| (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value))))
-            .collect();
-        if page.gap.is_none() && page.cursor.is_none() && request.cursor.is_empty() {
+        let found = |(key, value)| (Bytes::copy_from_slice(key), Some(Bytes::copy_from_slice(value)), timing);
+        let mut lookups = Vec::from_iter(page.scans.iter().map(found));
+        let staleness = match page.gap {
+            None => Some(page.staleness.unwrap_or_default().min(request.max_staleness)),
+            Some(_) => page.staleness,
+        };
+        if let Some(staleness) = staleness.filter(|_| page.cursor.is_none() && request.cursor.is_empty()) {
+            let timing =
+                Timing { invoked: timing.invoked.saturating_sub(staleness.as_micros() as u64), ..timing };
             let keys = self.key_ids().map(|id| self.key(id)).filter(|key| key.ends_with(&request.parcel));
             let is_absent = |key: &&[u8]| {
                 key.get(12..).is_some_and(|parcel| !parcel.is_empty() && parcel == request.parcel)
                     && page.scans.iter().all(|(found, _)| found != *key)
                     && !self.may_expire(key)
             };
-            lookups.extend(keys.filter(is_absent).map(|key| (Bytes::copy_from_slice(key), None)));
+            lookups.extend(keys.filter(is_absent).map(|key| (Bytes::copy_from_slice(key), None, timing)));
         }
-        for (key, value) in lookups {
+        for (key, value, timing) in lookups {
             self.record(timing, &Op::Get { key }, Ending::Ok(&Outcome::Value(value)));
         }
     }

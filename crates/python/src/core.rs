@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::TryStreamExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rightlink_client::{
@@ -240,10 +241,16 @@ impl Core {
         self.write(async |on| on.client.clear(start.0, Some(end.0)).await)
     }
 
-    fn where_is(&self, parcel: Data) -> PyResult<Call> {
-        self.read(async |on| {
-            let found = on.client.where_is(parcel.0).await?;
-            Ok((Records(found.scans), found.gap.map(|gap| (gap.reason, gap.complete_until))))
+    /// Returns each parcel's scans, gap and staleness in milliseconds.
+    fn where_many(&self, parcels: Vec<Data>, max_staleness_ms: u64) -> PyResult<Call> {
+        let parcels: Vec<_> = parcels.into_iter().map(|parcel| parcel.0).collect();
+        self.read(async move |on| {
+            let answers = on.client.where_many(parcels, Duration::from_millis(max_staleness_ms));
+            let answers = answers.map_ok(|found| {
+                let staleness_ms = found.staleness_ms();
+                (Records(found.scans), found.gap.map(|gap| (gap.reason, gap.complete_until)), staleness_ms)
+            });
+            answers.try_collect::<Vec<_>>().await
         })
     }
 

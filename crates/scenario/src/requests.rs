@@ -202,18 +202,32 @@ impl Stage {
         result.map(drop).map_err(|error| Flop::Unmet(format!("{request:?} gave {error:?}")))
     }
 
-    /// Looks a parcel up, and asks again for some seconds while the answer has a gap.
+    /// Looks a parcel up, page by page, and asks again for some seconds while the answer has a gap.
     pub fn find_parcel(&mut self, line: &mut Line<'_>) -> Result<String> {
-        let request =
-            Op::Where(Box::new(Where { parcel: line.word()?.to_owned().into(), ..Where::default() }));
-        let deadline = self.world.now() + Duration::from_secs(3);
+        let client = self.cast.client(Who::parse(line), &mut self.world)?;
+        let max_staleness = Duration::from_millis(line.option_or("within-ms", 0)?);
+        let (max_bytes, beside) = (line.option_or("page-bytes", 0)?, line.option("beside"));
+        let mut request =
+            Where { parcel: line.word()?.to_owned().into(), max_bytes, max_staleness, ..Where::default() };
+        let timeout = Duration::from_secs(TIMEOUT_S);
+        for other in beside.iter().flat_map(|&other| [other; 20]) {
+            let other = Where { parcel: other.to_owned().into(), ..Where::default() };
+            self.world.submit(client, Op::Where(Box::new(other)), timeout);
+            self.world.run_for(Duration::from_micros(20))?;
+        }
+        let (deadline, mut found) = (self.world.now() + Duration::from_secs(3), 0);
         let seen = loop {
-            match self.call(request.clone())?.result {
+            let ticket = self.world.submit(client, Op::Where(Box::new(request.clone())), timeout);
+            match self.wait(ticket)?.result {
                 Ok(Outcome::Whereabouts(page)) if page.gap.is_none() => {
-                    break format!("{} found", page.scans.len());
+                    found += page.scans.len();
+                    let Some(cursor) = page.cursor else { break format!("{found} found") };
+                    (request.cursor, request.proof) = (cursor, page.proof);
                 }
                 _ if self.world.now() < deadline => (0..10).try_for_each(|_| self.step())?,
-                Ok(Outcome::Whereabouts(page)) => break format!("{} found, partial", page.scans.len()),
+                Ok(Outcome::Whereabouts(page)) => {
+                    break format!("{} found, partial", found + page.scans.len());
+                }
                 _ => break "refused".into(),
             }
         };

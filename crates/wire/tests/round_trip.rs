@@ -80,6 +80,9 @@ fn request() -> impl Strategy<Value = Request> {
         }),
         (bytes(), bytes()).prop_map(|(parcel, cursor)| Op::Where(Box::new(rightlink_wire::Where {
             max_bytes: cursor.len() as u32,
+            max_staleness: std::time::Duration::from_millis(parcel.len() as u64),
+            proof: parcel.clone(),
+            known_terms: !(cursor.len() as u64),
             parcel,
             cursor
         }))),
@@ -217,6 +220,9 @@ fn outcome() -> impl Strategy<Value = Outcome> {
             });
             Outcome::Whereabouts(Box::new(rightlink_wire::Whereabouts {
                 scans: Default::default(),
+                staleness: until.map(std::time::Duration::from_millis),
+                proof: cursor.clone().unwrap_or_default(),
+                terms: 7,
                 cursor,
                 gap,
                 receipts: vec![Receipt { group: GroupId(7), index: 8, hash: 9, recovery: 1 }],

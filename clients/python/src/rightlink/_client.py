@@ -34,6 +34,7 @@ class Client(Handle):
     delete_range = blocking(_records.delete_range)
     atomic = blocking(_atomic.atomic)
     where = blocking(_parcels.where)
+    where_many = blocking(_parcels.where_many)
     count = blocking(_selection.count)
     count_by_depot = blocking(_selection.count_by_depot)
     count_by_hour = blocking(_selection.count_by_hour)
@@ -76,6 +77,7 @@ class AsyncClient(Handle):
     delete_range = _records.delete_range
     atomic = _atomic.atomic
     where = _parcels.where
+    where_many = _parcels.where_many
     count = _selection.count
     count_by_depot = _selection.count_by_depot
     count_by_hour = _selection.count_by_hour

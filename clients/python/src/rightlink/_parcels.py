@@ -2,16 +2,17 @@
 
 from __future__ import annotations
 
-from datetime import datetime
+from collections.abc import Iterable
+from datetime import datetime, timedelta
 from typing import NamedTuple
 
 from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, Key
 
+MILLISECOND = timedelta(milliseconds=1)
 
-class Whereabouts(NamedTuple):
-    """A parcel's scans, oldest first. If `gap` is None, none is missing that was acknowledged before the call."""
 
+class _Fields(NamedTuple):
     scans: list[tuple[Key, bytes]]
     # Why some may be missing.
     gap: str | None
@@ -19,13 +20,48 @@ class Whereabouts(NamedTuple):
     complete_until: datetime | None
 
 
-async def where(client: Handle, parcel: str | bytes) -> Whereabouts:
+class Whereabouts(_Fields):
+    """A parcel's scans, oldest first.
+
+    If `gap` is None, none is missing that was acknowledged before the call, or before its `max_staleness`.
+    """
+
+    # If the call allowed any: no scan is missing that was acknowledged longer than this before it. With a gap, it may be unknown.
+    staleness: timedelta | None = None
+
+
+async def where(client: Handle, parcel: str | bytes, *, max_staleness: timedelta | None = None) -> Whereabouts:
     """Returns the parcel's scans at all depots. The cluster's parcel index must be on.
 
     It waits up to the timeout for an answer that lacks nothing, and then returns what it has, with a `gap`.
+    With `max_staleness` the answer may lack the scans of so long before. That is cheaper, and needs no other range to be up.
     """
+    [found] = await where_many(client, [parcel], max_staleness=max_staleness)
+    return found
+
+
+async def where_many(
+    client: Handle, parcels: Iterable[str | bytes], *, max_staleness: timedelta | None = None
+) -> list[Whereabouts]:
+    """Does what `where` does for many parcels side by side, and returns their answers in the same order."""
+    if isinstance(parcels, str | bytes):
+        raise TypeError("give several parcels, or call `where` for one")
+    if max_staleness is not None and not isinstance(max_staleness, timedelta):
+        raise TypeError("max_staleness must be a timedelta")
+    if max_staleness is not None and max_staleness < MILLISECOND:
+        raise ValueError("max_staleness must be at least a millisecond")
+    call = client._core.where_many([_id(parcel) for parcel in parcels], max_staleness // MILLISECOND if max_staleness else 0)
+    return [_whereabouts(*answer) for answer in await client._finish(call)]
+
+
+def _id(parcel: str | bytes) -> bytes:
     if isinstance(parcel, Key):
         raise TypeError("give a parcel, such as `key.parcel`, and not a whole key")
-    scans, gap = await client._finish(client._core.where_is(parcel.encode() if isinstance(parcel, str) else parcel))
+    return parcel.encode() if isinstance(parcel, str) else parcel
+
+
+def _whereabouts(scans: list[tuple[Key, bytes]], gap: tuple[str, int | None] | None, staleness_ms: int | None) -> Whereabouts:
     reason, complete_until = gap or (None, None)
-    return Whereabouts(scans, reason, EPOCH + complete_until * MICROSECOND if complete_until else None)
+    found = Whereabouts(scans, reason, EPOCH + complete_until * MICROSECOND if complete_until else None)
+    found.staleness = None if staleness_ms is None else staleness_ms * MILLISECOND
+    return found

@@ -93,6 +93,7 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "retention_depots": census.roster.settings.retention.as_ref().map(|retention| retention.depots.to_string()),
         "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
         "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
+        "parcel_index": census.parcel_index().map(|index| json!({"records_left": index.records_left, "lag_ms": index.lag.map(|lag| lag.as_millis() as u64)})),
         "max_hold_ms": census.roster.max_hold().as_millis() as u64,
         "holds": census.roster.holds().map(|(name, hold)| json!({"name": name, "age_ms": census.age_of(hold).map(|age| age.as_millis() as u64), "lapsed": census.lapse_of(hold).is_some()})).collect::<Vec<_>>(),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
@@ -140,7 +141,8 @@ fn to_text(census: &Census, notes: &[String]) -> String {
     let backup = census.backup_age().map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
     let holds = census.roster.holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
     let holds: String = holds.map(|(name, _)| format!("\nExpiry waits for {name}.")).collect();
-    let summary = summary(census) + &backup.unwrap_or_default() + &holds;
+    let index = census.parcel_index().map(|index| format!("\nThe parcel index is {}.", index.in_words()));
+    let summary = summary(census) + &index.unwrap_or_default() + &backup.unwrap_or_default() + &holds;
     let shown = |(depot, rate): &(u32, u64)| format!("{depot} ({}/s)", HumanCount(*rate));
     let summary = match &Vec::from_iter(busiest(census, DEPOTS_IN_TEXT).iter().map(shown))[..] {
         [] => summary,

@@ -1,33 +1,98 @@
 //! `rightlink where`
 
 use std::ffi::OsString;
+use std::io::BufRead;
+use std::os::unix::ffi::OsStringExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
 
+use futures::StreamExt;
 use jiff::Timestamp;
-use rightlink_client::Whereabouts;
+use rightlink_client::{Gap, Whereabouts};
 
 use super::scan::Layout;
-use crate::failure::{Exit, Result};
-use crate::output;
-use crate::target::Target;
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{self, Reader, count};
+use crate::target::{Target, duration};
+
+const WRITE_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The parcel's id, in which \xNN is any byte, as in a key
-    parcel: OsString,
+    /// The parcels' ids, in which \xNN is any byte, as in a key
+    #[arg(value_name = "PARCEL", required_unless_present = "file")]
+    parcels: Vec<OsString>,
+    /// Look up the parcels of this file too, which has one id on each line. With -, read standard input
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    /// Accept an answer that lacks the scans of so long before, such as 10s. It is cheaper, and needs no other range to be up
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
+    max_staleness: Option<Duration>,
     #[command(flatten)]
     layout: Layout,
 }
 
-pub async fn run(target: &Target, Args { parcel, layout }: Args) -> Result {
-    let parcel = layout.notation.parcel(parcel)?;
-    let Whereabouts { scans, gap, .. } = target.client().await?.where_is(parcel).await?;
-    let mut text = layout.header();
-    scans.iter().for_each(|(key, value)| layout.write(&mut text, key, value));
+pub async fn run(target: &Target, Args { mut parcels, file, max_staleness, layout }: Args) -> Result {
+    parcels.extend(file.as_deref().map(lines_of).transpose()?.into_iter().flatten());
+    let parcels =
+        parcels.into_iter().map(|parcel| layout.notation.parcel(parcel)).collect::<Result<Vec<_>>>()?;
+    let client = target.client().await?;
+    let mut answers = pin!(client.where_many(parcels.clone(), max_staleness.unwrap_or_default()));
+    let (mut text, mut stalest, mut partial, mut first_gap) = (layout.header(), Duration::ZERO, 0, None);
+    for parcel in &parcels {
+        let answer = answers.next().await.expect("each parcel has its answer");
+        // The scans of the parcels before a failure are printed, but no header without any.
+        if answer.is_err() && text != layout.header() {
+            output::write(text.as_bytes())?;
+        }
+        let Whereabouts { scans, gap, staleness, .. } = answer?;
+        scans.iter().for_each(|(key, value)| layout.write(&mut text, key, value));
+        if text.len() >= WRITE_BYTES && output::write(std::mem::take(&mut text).as_bytes())? == Reader::Gone {
+            return Ok(());
+        }
+        stalest = stalest.max(staleness.unwrap_or_default());
+        if let Some(gap) = gap {
+            partial += 1;
+            if parcels.len() > 1 {
+                output::note(format!("The answer for {} is partial.", parcel.escape_ascii()));
+            }
+            first_gap.get_or_insert((gap, staleness));
+        }
+    }
     output::write(text.as_bytes())?;
-    let Some(gap) = gap else { return Ok(()) };
+    match first_gap {
+        None if max_staleness.is_some() => output::note(format!("It has all {}.", up_to(stalest))),
+        None => {}
+        Some((gap, staleness)) if parcels.len() == 1 => {
+            return Err(failure("the answer is partial", gap, staleness));
+        }
+        Some((gap, staleness)) => {
+            let what =
+                format!("of {}, {partial} got a partial answer. The first", count(parcels.len(), "parcel"));
+            return Err(failure(&what, gap, staleness));
+        }
+    }
+    Ok(())
+}
+
+fn lines_of(file: &Path) -> Result<Vec<OsString>> {
+    let lines: std::io::Result<Vec<_>> = match file == Path::new("-") {
+        true => std::io::stdin().lock().split(b'\n').collect(),
+        false => std::fs::read(file).and_then(|bytes| BufRead::split(&bytes[..], b'\n').collect()),
+    };
+    let lines = lines.map_err(|error| Exit::BadInput.because(format!("{}: {error}", file.display())))?;
+    let ids = lines.iter().map(|line| line.strip_suffix(b"\r").unwrap_or(line)).filter(|id| !id.is_empty());
+    Ok(ids.map(|id| OsString::from_vec(id.to_vec())).collect())
+}
+
+fn up_to(staleness: Duration) -> String {
+    format!("that was acknowledged up to {:.3} s before it was asked for", staleness.as_secs_f64())
+}
+
+fn failure(what: &str, gap: Gap, staleness: Option<Duration>) -> Failure {
     let until = gap.complete_until.and_then(|micros| Timestamp::from_microsecond(micros as i64).ok());
-    let extent = until.map_or("Any scan may be missing.".into(), |until| {
-        format!("It has all that was written before {until}.")
-    });
-    Err(Exit::Refused.because(format!("the answer is partial: {}. {extent}", gap.reason)))
+    let extent = staleness.map(up_to).or(until.map(|until| format!("that was written before {until}")));
+    let extent = extent.map_or("Any scan may be missing.".into(), |extent| format!("It has all {extent}."));
+    Exit::Refused.because(format!("{what}: {}. {extent}", gap.reason))
 }

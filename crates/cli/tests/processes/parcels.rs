@@ -81,3 +81,28 @@ async fn many_and_large_scans_of_a_long_id_come_in_order_and_their_entries_go_wi
     assert_eq!(client.count(Selection::default()).await.unwrap(), 101);
     assert_eq!(client.where_is(parcel).await.unwrap().scans.len(), 100);
 }
+
+#[test]
+fn many_parcels_come_in_their_order_and_a_stale_answer_says_how_far_behind_it_is() {
+    let cluster = Cluster::up(3, "");
+    let (scans, ids) = (cluster.dir().join("scans.csv"), cluster.dir().join("ids"));
+    let rows = (0..6000).map(|time| format!("{},{time},P{},{time}\n", 1 + time % 7, time % 3000));
+    std::fs::write(&scans, rows.collect::<String>()).unwrap();
+    std::fs::write(&ids, (0..3000).rev().map(|id| format!("P{id}\r\n\n")).collect::<String>()).unwrap();
+    cluster.run(&format!("import {}", scans.display())).succeeds();
+    assert!(cluster.run("status --json").json()["parcel_index"].is_null());
+    cluster.run("set parcel-index on --timeout 60s").succeeds();
+
+    let values = |command: &str| -> Vec<u32> {
+        let found = cluster.run(&format!("{command} --timeout 60s")).succeeds();
+        found.lines().map(|line| line.split_once('\t').unwrap().1.parse().unwrap()).collect()
+    };
+    let expected = [5, 3005, 5, 3005].into_iter().chain((0..3000).rev().flat_map(|id| [id, id + 3000]));
+    let many = format!("where P5 unknown P5 --file {}", ids.display());
+    assert!(values(&many).into_iter().eq(expected.clone()));
+    assert!(values(&format!("{many} --max-staleness 1m")).into_iter().eq(expected));
+    cluster.run("where P5 --max-staleness 1m").fails(0, "It has all that was acknowledged up to");
+    cluster.run("where --file nowhere").fails(2, "nowhere");
+    assert_eq!(cluster.run("status --json").json()["parcel_index"]["records_left"], 0);
+    assert!(cluster.run("status").succeeds().contains("The parcel index is"));
+}

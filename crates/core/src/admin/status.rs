@@ -195,11 +195,22 @@ extension! {
         50 => pub lacks_witnessed: Option<Position>,
         /// The silent machines outside the group for which it waits, since its disk may be an image.
         51 => pub awaited_witnesses: Vec<MachineId>,
+        /// How far it has indexed its records, if it leads and the parcel index is on. Needs format 10.
+        62 => pub index: Option<IndexStatus>,
         /// Only the release `49cb1986` sets this.
         141 => pub has_only_its_log: bool,
         /// Its counter of revisions, from format 10 on.
         142 => pub last_revision: rightlink_tree::Revision,
     }
+}
+
+/// How far a group has come with the entries of its own records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexStatus {
+    /// About how many records it has yet to index, of those that were there before the build.
+    pub records_left: u64,
+    /// How long ago it last had the entries of all its records, if it knows.
+    pub lag: Option<Duration>,
 }
 
 impl ReplicaStatus {

@@ -15,7 +15,7 @@ use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
 use super::{operation, receipts};
 
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
-const MAX_FOUND_BYTES: usize = 3 << 20;
+pub(super) const MAX_FOUND_BYTES: usize = 3 << 20;
 /// A thousand failures fit into what is left.
 const MAX_MESSAGE_BYTES: usize = 900;
 
@@ -50,7 +50,7 @@ pub async fn perform(
 }
 
 /// Cuts the middle out of a long message. It is the keys that make one long, and its reason follows them.
-fn shorten(message: &mut String) {
+pub(super) fn shorten(message: &mut String) {
     if message.len() > MAX_MESSAGE_BYTES {
         let [from, to] = [MAX_MESSAGE_BYTES / 4, message.len() - MAX_MESSAGE_BYTES * 2 / 3]
             .map(|at| (0..=at).rfind(|&at| message.is_char_boundary(at)).unwrap_or(0));

@@ -25,7 +25,7 @@ const OPERATION_BYTES: usize = 2048;
 /// gRPC puts a flag and a length before each message.
 const HEADER_BYTES: usize = 5;
 
-/// A `BatchRequest` or an `AtomicRequest` whose operations or steps take no memory.
+/// A `BatchRequest`, a `WhereManyRequest` or an `AtomicRequest` whose operations or steps take no memory.
 #[derive(Message)]
 struct Outline {
     #[prost(message, repeated, tag = "1")]
@@ -63,7 +63,7 @@ pub async fn read(request: &mut Request) -> Result<usize, Failure> {
     // Or it broke off, and then nobody is left to read the reason.
     let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {limit} bytes"));
     let body = to_bytes(body, limit).await.map_err(too_large)?;
-    let is_batch = request.uri().path().ends_with("/Batch");
+    let is_batch = ["/Batch", "/WhereMany"].iter().any(|method| request.uri().path().ends_with(method));
     if is_batch || request.uri().path().ends_with("/Atomic") {
         let (name, parts) = if is_batch { ("batch", "operations") } else { ("atomic write", "steps") };
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());

@@ -98,6 +98,11 @@ impl store_server::Store for Service {
         Ok(Response::new(parcels::find(&caller, request).await?))
     }
 
+    async fn where_many(&self, request: Request<WhereManyRequest>) -> Reply<WhereManyResponse> {
+        let (caller, request) = Caller::of(request).await?;
+        Ok(Response::new(parcels::find_many(&caller, request).await?))
+    }
+
     async fn open_snapshot(&self, request: Request<OpenSnapshotRequest>) -> Reply<OpenSnapshotResponse> {
         let (caller, request) = Caller::of(request).await?;
         Ok(Response::new(snapshots::open(&caller, request).await?))

@@ -83,6 +83,7 @@ impl Collector for Scrape {
         }
         page.machine(member)?;
         page.replicas(member)?;
+        page.parcel_index(member)?;
         page.traffic(&member.status.traffic)?;
         sum_counters(&*member.shards).into_iter().try_for_each(|(name, count)| {
             let help = format!("This machine's count of {}", name.replace('_', " "));
@@ -177,6 +178,15 @@ impl Page<'_> {
             "Levels of the tree, as far as it has heard",
             f64::from(status.root_level.0) + 1.0,
         )
+    }
+
+    fn parcel_index(&mut self, member: &Member) -> fmt::Result {
+        let groups = || member.replicas().filter_map(|replica| replica.ext.index);
+        let help = "Records of the groups that it leads which the parcel index's build has yet to reach";
+        self.gauge("index_records_left", help, groups().map(|index| index.records_left).sum::<u64>() as f64)?;
+        let help = "How far the parcel index is behind the slowest of the groups that it leads";
+        let lag = groups().filter_map(|index| index.lag).max().unwrap_or_default();
+        self.gauge("index_lag_seconds", help, lag.as_secs_f64())
     }
 
     fn replicas(&mut self, member: &Member) -> fmt::Result {

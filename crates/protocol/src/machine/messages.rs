@@ -180,6 +180,12 @@ impl Machine {
                 None => env.send(from, Message::LeaderStatus(to, LeaderStatus::NoMajority)),
             },
             Message::Query { ticket, group, ask, followed, time_left, party } => {
+                if let Ask::Index(asked) = &ask
+                    && asked.is_for_host()
+                    && self.replicas.get(group).is_some_and(|replica| replica.leads())
+                {
+                    return self.parcels.host(from, ticket, asked, env);
+                }
                 let (ask, seen) = ask.unpack();
                 let admitted = match ask {
                     Ask::Op(_) if from != env.me => self.intake.admit_forwarded(env.now, from, time_left),

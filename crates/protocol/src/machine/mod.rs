@@ -528,6 +528,7 @@ impl Machine {
         self.shards.tick(env);
         if self.replicas.get(env.roster.home()).is_some_and(|home| home.leads()) {
             self.planner.get_or_insert_with(|| Planner::new(env)).tick(env);
+            self.parcels.tick_as_host(env);
         } else {
             self.planner = None;
         }
@@ -559,7 +560,7 @@ impl Machine {
         }
         self.env.identity.may_lack_edition =
             self.env.roster.copies_due() == 2 && !self.replicas.has_applied_every_edition(&self.env);
-        for (owner, ask, seen) in self.parcels.take_wanted() {
+        for (owner, ask, seen) in self.parcels.poll(&mut self.env) {
             self.search_presenting(owner, ask, seen, Deadline::NONE);
         }
         for (owner, ask) in self.snapshot_rounds.poll(&self.copies, &mut self.env) {

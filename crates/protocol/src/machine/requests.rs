@@ -78,7 +78,7 @@ impl Machine {
 
         if let Op::Where(request) = op {
             let party = client.party().with_caller(caller.and_then(|caller| caller.number));
-            return self.parcels.begin((client, id), party, *request, seen, &mut self.env);
+            return self.parcels.begin((client, id), party, *request, seen, deadline.at, &mut self.env);
         }
 
         if let Op::Snapshots(request) = &op {
@@ -192,7 +192,7 @@ impl Machine {
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search, _) => {
-                    match self.parcels.end_if_fruitless(id, search, &mut finished.outcome) {
+                    match self.parcels.end_if_fruitless(id, search, &mut finished.outcome, &mut self.env) {
                         Some((client, id)) => {
                             let response = self.response_after_search(id, finished);
                             self.env.replies.push((client, response));
@@ -205,6 +205,9 @@ impl Machine {
                             &mut self.env,
                         ),
                     }
+                }
+                Owner::Backlog(round) => {
+                    self.parcels.handle_backlog(round, finished.outcome, finished.receipt, &mut self.env)
                 }
                 Owner::Round(pass, group) => {
                     let is_cut_off = self.replicas.has_no_majority(&self.env);

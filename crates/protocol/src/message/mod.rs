@@ -1,6 +1,7 @@
 //! Everything that machines say to each other.
 
 pub(crate) mod audit;
+pub(crate) mod entries;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
 pub(crate) mod index;

@@ -337,13 +337,7 @@ impl Ask {
             Ask::CheckReceipt(receipt) => receipt.group,
             Ask::Pin(ask) => ask.group,
             Ask::Op(Op::Sweep(sweep)) => sweep.group.unwrap_or(roster.home()),
-            Ask::Index(ask) => {
-                if let IndexAsk::Backlog(group, _) = **ask {
-                    group
-                } else {
-                    roster.home()
-                }
-            }
+            Ask::Index(ask) => ask.group().unwrap_or(roster.home()),
             _ => roster.home(),
         }
     }

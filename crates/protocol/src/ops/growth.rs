@@ -30,7 +30,7 @@ impl Command<'_> {
             }
             Command::Write { value: Some(_), .. }
             | Command::PutIfAbsent { value: Some(_), .. }
-            | Command::Index(IndexCommand::Store(..))
+            | Command::Index(IndexCommand::Store(..) | IndexCommand::StorePacked(..))
             | Command::TakeOver { .. }
             | Command::Adopt(_)
             | Command::Mend(_)
@@ -42,7 +42,8 @@ impl Command<'_> {
                 IndexCommand::Switch(_)
                 | IndexCommand::Advance(..)
                 | IndexCommand::Defer(..)
-                | IndexCommand::Pay(..),
+                | IndexCommand::Pay(..)
+                | IndexCommand::PayInPart(..),
             )
             | Command::Clear { .. }
             | Command::ClearInPlace(..)

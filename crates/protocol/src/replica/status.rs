@@ -75,6 +75,7 @@ impl Replica {
             ext: crate::admin::ReplicaStatusExt {
                 lacks_witnessed: unmet.map(|receipt| receipt.position),
                 has_only_its_log: false,
+                index: self.leader.as_ref().and_then(|leader| leader.index_status(&self.core, env)),
                 last_revision: Some(state.ledger.last_revision())
                     .filter(|_| env.format() >= crate::Format::V10)
                     .unwrap_or_default(),

@@ -1,6 +1,6 @@
 //! Which of a group's records have their entries in the [parcel index](crate::ops::index). It is part of the ledger.
 
-use rightlink_tree::{Fences, High, Revision};
+use rightlink_tree::{Fences, High, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::IndexBuild;
@@ -28,6 +28,14 @@ pub struct Debt {
     pub id: DebtId,
     pub keys: Fences,
     pub since: Revision,
+}
+
+/// The records of a debt whose keys are below `end` have those of their entries that are below `next`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortedPayment {
+    pub debt: DebtId,
+    pub end: High,
+    pub next: Key,
 }
 
 /// Keys may leave and come back with a new debt, which the payment of an old one must not cancel.

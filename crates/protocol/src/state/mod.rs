@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::givers::Givers;
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
-pub use self::index::{Debt, DebtId, Indexed};
+pub use self::index::{Debt, DebtId, Indexed, SortedPayment};
 pub use self::leaves::leaf::{EncodedSegment, Leaf, LeafRow, PendingLayout};
 pub use self::leaves::node::{
     Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
@@ -87,6 +87,7 @@ extension! {
         60 => pub indexed: Indexed,
         /// The latest build of the parcel index that is known here to have lost entries. Only another can bring them back.
         61 => pub entries_lost_in: IndexBuild,
+        62 => pub sorted_payment: Option<SortedPayment>,
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
         80 => pub pins: Pins,
@@ -105,6 +106,7 @@ const _: fn(GroupMeta) = |ledger| {
         last_revision,
         indexed,
         entries_lost_in,
+        sorted_payment,
         givers,
         removals,
         pins,
@@ -114,7 +116,7 @@ const _: fn(GroupMeta) = |ledger| {
     } = ext;
     let _travels =
         (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
-    let _stays = (handoffs, incoming, roster, partial_reversion, format, committed);
+    let _stays = (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed);
 };
 
 impl GroupMeta {

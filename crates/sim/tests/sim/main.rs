@@ -21,6 +21,7 @@ mod goodput;
 mod holds;
 mod host_failure;
 mod hung_witness;
+mod index_build;
 mod late_writes;
 mod lost_electors;
 mod merges;

@@ -198,7 +198,8 @@ fn tables_with_a_planted_bug_are_caught_by_some_seed() {
 #[test]
 fn an_index_with_a_planted_bug_is_caught_by_some_seed() {
     use rightlink_protocol::planted::Bug;
-    for bug in [Bug::IndexForgetsAtElection, Bug::IndexForgetsOnMove, Bug::LookupIgnoresBacklog] {
+    let of_rounds = [Bug::LookupIgnoresBacklog, Bug::LookupJoinsBegunRound, Bug::WatermarkIgnoresSilence];
+    for bug in [Bug::IndexForgetsAtElection, Bug::IndexForgetsOnMove].into_iter().chain(of_rounds) {
         let is_caught = |&seed: &u64| {
             let verdict = bug.plant_during(|| seed::run_indexed(seed, Detail::Nothing)).verdict;
             verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)

@@ -532,11 +532,85 @@ fn debts_of_the_same_keys_are_paid_in_one_pass() -> Result {
     let before = writes(&stage);
     stage.world.heal();
     stage.demand_whole_answer()?;
-    let paid = writes(&stage);
-    stage.set(Setting::ParcelIndex(false))?;
+    // A query has up to 256 entries.
+    let (for_debts, for_one_pass) = (writes(&stage) - before, RECORDS.div_ceil(256) as u64);
+    assert!(for_debts < 2 * for_one_pass, "{for_debts} writes, and {for_one_pass} for one pass");
+    Ok(())
+}
+
+/// The machine's monotonic clock has not counted the time, and the scan's group is down by then.
+#[test]
+fn a_machine_that_was_suspended_does_not_take_its_watermark_for_recent() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    stage.move_leaves(INDEX_START, 0, MIDDLE)?;
     stage.set(Setting::ParcelIndex(true))?;
-    stage.demand_whole_answer()?;
-    let (for_debts, for_build) = (paid - before, writes(&stage) - paid);
-    assert!(for_debts < 2 * for_build, "{for_debts} writes, and {for_build} for a whole build");
+    let asked = stage.members(LAST)[0];
+    let client = stage.world.add_client(ClientKind::Simple(asked));
+    let look_up = |stage: &mut Stage| -> Result<Whereabouts> {
+        let request = Where { parcel: "Q".into(), max_staleness: 2 * SECOND, ..Where::default() };
+        match stage.world.call(client, Op::Where(Box::new(request)), 5 * SECOND)?.result {
+            Ok(Outcome::Whereabouts(page)) => Ok(*page),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(look_up(&mut stage)?.gap, None);
+    let fresh = look_up(&mut stage)?.staleness.expect("it says how far");
+    assert!(Duration::ZERO < fresh && fresh < SECOND, "{fresh:?}");
+
+    stage.world.inject(Fault::Suspend(asked))?;
+    stage.cut(FIRST_GROUP, MIDDLE)?;
+    stage.client = stage.world.add_client(ClientKind::Smart(stage.members(FIRST_GROUP)));
+    stage.scan("Q")?;
+    for machine in stage.members(FIRST_GROUP) {
+        stage.world.inject(Fault::Crash(machine, Crash::Kill))?;
+    }
+    stage.world.run_for(10 * SECOND)?;
+    stage.world.inject(Fault::Resume(asked))?;
+    let page = look_up(&mut stage)?;
+    assert!(page.gap.is_some() && page.staleness > Some(10 * SECOND), "{page:?}");
+    Ok(())
+}
+
+#[test]
+fn lookups_share_their_rounds_and_get_every_receipt_only_until_they_know_the_terms() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    stage.move_leaves(INDEX_START, 0, MIDDLE)?;
+    stage.move_leaves(&[b'z', 0], 0, LEFT)?;
+    stage.set(Setting::ParcelIndex(true))?;
+    let first = stage.look_up("Q")?;
+    let lookup = |max_staleness| {
+        Op::Where(Box::new(Where {
+            parcel: "Q".into(),
+            known_terms: first.terms,
+            max_staleness,
+            ..Where::default()
+        }))
+    };
+    let has_left = |page: &Whereabouts| page.receipts.iter().any(|receipt| receipt.group == LEFT);
+    let machines = stage.world.machines();
+    let clients = Vec::from_iter(machines.iter().map(|&id| stage.world.add_client(ClientKind::Simple(id))));
+    let reads = |world: &World| -> u64 {
+        machines.iter().map(|&id| world.machine(id).unwrap().status().counters.reads).sum()
+    };
+    for (max_staleness, most_rounds) in [(Duration::ZERO, 10), (HOUR, 3)] {
+        let before = reads(&stage.world);
+        let submit = |&client| stage.world.submit(client, lookup(max_staleness), SECOND);
+        assert_eq!(clients.iter().cycle().take(900).map(submit).count(), 900);
+        stage.world.run_for(SECOND)?;
+        let ended = stage.world.take_all_ended();
+        let is_lean = |page: &Whereabouts| page.gap.is_none() && !has_left(page);
+        let lean =
+            ended.iter().filter(|it| matches!(&it.result, Ok(Outcome::Whereabouts(page)) if is_lean(page)));
+        assert_eq!(lean.count(), 900);
+        let of_rounds = reads(&stage.world) - before - 900;
+        assert!(of_rounds <= most_rounds * 18, "{of_rounds} questions");
+    }
+    assert!(has_left(&first));
+
+    let leader = stage.world.leader_of(LEFT).unwrap();
+    stage.world.inject(Fault::Crash(leader, Crash::Kill))?;
+    stage.world.run_for(3 * SECOND)?;
+    let Outcome::Whereabouts(page) = stage.call(lookup(Duration::ZERO))? else { panic!() };
+    assert!(page.gap.is_none() && has_left(&page) && page.terms != first.terms, "{page:?}");
     Ok(())
 }

@@ -8,7 +8,7 @@ use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Condition, Conditional, Fill, Op, Outcome, Page, Revision, Scan, Where, WireError, Write, WriteId, proto,
+    Condition, Conditional, Fill, Op, Outcome, Page, Revision, Scan, WireError, Write, WriteId, proto,
 };
 
 pub(super) fn op_to_proto(op: Op) -> ProtoOp {
@@ -37,11 +37,7 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
         }
         Op::Changes(changes) => ProtoOp::Changes(Box::new((*changes).into())),
         Op::Summary(request) => ProtoOp::Summary(Box::new(summary::to_proto(*request))),
-        Op::Where(request) => ProtoOp::FindParcel(Box::new(proto::FindParcel {
-            parcel: request.parcel,
-            cursor: request.cursor,
-            max_bytes: request.max_bytes,
-        })),
+        Op::Where(request) => ProtoOp::FindParcel(Box::new((*request).into())),
         Op::Snapshots(request) => ProtoOp::Snapshots(Box::new(snapshot::request_to_proto(*request))),
         Op::AtSnapshot(read) => ProtoOp::AtSnapshot(Box::new(snapshot::read_to_proto(*read))),
         Op::Sweep(request) => ProtoOp::Sweep(Box::new(sweep::to_proto(*request))),
@@ -84,11 +80,7 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
-        ProtoOp::FindParcel(request) => Op::Where(Box::new(Where {
-            parcel: request.parcel,
-            cursor: request.cursor,
-            max_bytes: request.max_bytes,
-        })),
+        ProtoOp::FindParcel(request) => Op::Where(Box::new((*request).into())),
         ProtoOp::Snapshots(request) => Op::Snapshots(Box::new(snapshot::request_from_proto(*request)?)),
         ProtoOp::AtSnapshot(read) => Op::AtSnapshot(Box::new(snapshot::read_from_proto(*read)?)),
         ProtoOp::Sweep(request) => Op::Sweep(Box::new(sweep::from_proto(*request)?)),

@@ -1,5 +1,7 @@
 //! Looking a parcel up in the index that the cluster keeps.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rightlink_tree::{MAX_KEY_BYTES, Rows};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,15 @@ pub struct Where {
     /// The page has no more bytes of values, unless its first value has. Zero leaves it to the machine, which tells no other.
     #[serde(skip)]
     pub max_bytes: u32,
+    /// The answer may lack the scans of so long before the request, in whole milliseconds. It then needs only the parcel's own groups.
+    #[serde(skip)]
+    pub max_staleness: Duration,
+    /// From the page before. With it, this page is as complete as that one, and no more.
+    #[serde(skip)]
+    pub proof: Bytes,
+    /// The [`Whereabouts::terms`] of an earlier answer whose receipts the caller has accepted, or zero.
+    #[serde(skip)]
+    pub known_terms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +37,18 @@ pub struct Whereabouts {
     pub scans: Rows,
     /// Where to go on, if there may be more.
     pub cursor: Option<Bytes>,
-    /// Why scans may be missing. Without it, all that were acknowledged before the request are there.
+    /// Why scans may be missing. Without it, all that were acknowledged before the request are there, but for its `max_staleness`.
     pub gap: Option<Gap>,
+    /// If the request allowed any: no scan is missing that was acknowledged longer than this before it. With a gap, that is more than
+    /// was allowed, or is not known.
+    #[serde(skip)]
+    pub staleness: Option<Duration>,
+    /// Spares the request for the next page the wait for every group. It may be empty.
+    #[serde(skip)]
+    pub proof: Bytes,
+    /// Stands for the receipts of all groups, which are left out if the request has named it. It may be zero.
+    #[serde(skip)]
+    pub terms: u64,
     /// One for each group that has answered. A client checks and keeps them itself. No machine sends them to another.
     #[serde(skip)]
     pub receipts: Vec<Receipt>,
@@ -46,6 +67,8 @@ pub struct Gap {
 }
 
 impl Where {
+    pub const MAX_PROOF_BYTES: usize = 1024;
+
     #[inline(always)]
     pub(super) fn declaration(&self) -> Declaration<'_> {
         Declaration {
@@ -62,5 +85,14 @@ impl Where {
     pub(super) fn validate(&self) -> Result<(), String> {
         fits("parcel", &self.parcel, MAX_KEY_BYTES - PREFIX_BYTES)
             .and_then(|()| fits("cursor", &self.cursor, PREFIX_BYTES))
+            .and_then(|()| fits("proof", &self.proof, Where::MAX_PROOF_BYTES))
+    }
+}
+
+impl Whereabouts {
+    /// Returns the staleness in milliseconds, rounded up.
+    pub fn staleness_ms(&self) -> Option<u64> {
+        self.staleness
+            .map(|staleness| staleness.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX))
     }
 }

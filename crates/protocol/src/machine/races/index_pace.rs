@@ -116,14 +116,17 @@ fn the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass() {
     let [leader, ..] = trio.roles();
     trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
     trio.run_ms(10_000);
+    assert_eq!(nodes(&trio, leader).total().records, 2 * SCANS);
     let mut rest = Some("".into());
     while let Some(from) = rest {
         let write = Write::Clear { from, to: Some("a".into()) };
         let Outcome::Cleared { cursor } = trio.call(leader, Op::Write { id: None, write }) else { panic!() };
         rest = cursor;
     }
+    // The leaf in which the index begins has been cut unread, and its parts are only estimated until they are tidied.
+    trio.run_ms(1000);
     let mut left = nodes(&trio, leader).total().records;
-    assert!(left >= SCANS, "the index has only {left} entries");
+    assert_eq!(left, SCANS);
 
     let span = Duration::from_secs(200);
     trio.run_ms(span.as_millis() as u32);

@@ -8,8 +8,19 @@ use rightlink_wire::{
     DEPOT_BYTES, INDEX_START, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
 };
 
-/// A scan's time and depot, both big-endian. They order the scans of one parcel.
-pub type Position = [u8; PREFIX_BYTES];
+use crate::message::entries::Entries;
+pub use crate::message::index::Position;
+
+/// Returns the entries of the scans among these keys, in no order.
+pub fn of_records<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Entries {
+    let (mut entries, mut entry) = (Entries::with_capacity(keys.size_hint().0), Vec::new());
+    for (key, parcel) in keys.filter_map(|key| Some((key, parcel_of(key)?))) {
+        entry.clear();
+        write(parcel, &position_of_record(key), &mut entry);
+        entries.push(&entry);
+    }
+    entries
+}
 
 /// Returns the entry for the record with this key, if it is a scan.
 pub fn of_record(key: &[u8]) -> Option<Key> {
@@ -36,8 +47,17 @@ pub fn end_of_instant(record: &[u8]) -> Vec<u8> {
 
 /// Returns the key of the parcel's entry at this position, or at the start of one.
 pub fn at(parcel: &[u8], position: &[u8]) -> Key {
+    let mut entry = Vec::with_capacity(INDEX_START.len() + 1 + parcel.len() + position.len());
+    write(parcel, position, &mut entry);
+    entry[..].into()
+}
+
+/// Appends that key to `out`.
+fn write(parcel: &[u8], position: &[u8], out: &mut Vec<u8>) {
     let parcel = &parcel[..parcel.len().min(MAX_INDEXED_PARCEL_BYTES)];
-    [INDEX_START, &[parcel.len() as u8], parcel, position].concat()[..].into()
+    [INDEX_START, &[parcel.len() as u8], parcel, position]
+        .iter()
+        .for_each(|part| out.extend_from_slice(part));
 }
 
 /// Returns the position of a scan, from its key.

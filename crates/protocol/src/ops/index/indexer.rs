@@ -1,22 +1,26 @@
 //! The leader's half of the index: it follows the roster's switch, and sends the entries of its group's records.
 //!
 //! New records come from the leader's [`Tail`]. All others, as at the start, after an election or in leaves that have been taken
-//! over, are debts, and are read from the leaves as a feed would read them.
+//! over, are debts, and are read from the leaves as a feed would read them. Those of a whole build are [sorted](Sorter) first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, High, Key, Level, Revision};
+use rightlink_tree::{Fences, High, Key, Level, Records, Revision};
 use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, ordinary_keys};
 
 use super::outbox::Outbox;
 use super::progress::Progress;
+use super::recent::RecentScans;
+use super::sorter::{Ending, Sorter};
 use super::vacancy::VacancyCheck;
 use super::{IndexCommand, entry, hide, transfer};
+use crate::admin::IndexStatus;
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Env;
-use crate::message::index::Backlog;
+use crate::message::entries::Entries;
+use crate::message::index::{Backlog, Backlogs, MAX_RECENT_SCANS, Parcels, Unindexed};
 use crate::message::query::{Ask, InternalQueryId, Query};
 use crate::ops::records::changes::{self, Source};
 use crate::ops::records::read::{Miss, Reader};
@@ -28,6 +32,8 @@ use crate::{Format, Time};
 
 /// New records gather for this long. A lookup does not wait for that.
 const GATHER: Duration = Duration::from_millis(200);
+/// Or until there are so many, if the outbox keeps up. Requests would wait for all that is sorted, or stored, at one time.
+const GATHERED_ENOUGH: u64 = 256;
 /// A round has at most about so many new records. No round begins while so many entries wait, which take some 4 MB.
 const MAX_WAITING: usize = 32_768;
 /// Debts are paid only while fewer wait, and by at most so many entries and pages a tick.
@@ -35,8 +41,6 @@ const WAITING_FOR_DEBTS: usize = 4096;
 const PAGES_A_TICK: usize = 8;
 const READ_AHEAD_BYTES: usize = 1 << 20;
 const PETITION_EVERY: Duration = Duration::from_secs(1);
-/// A lookup is given so many of a parcel's recent scans. With more, it waits for the index.
-const MAX_RECENT_SCANS: usize = 64;
 
 #[derive(Default)]
 pub struct Indexer {
@@ -48,7 +52,9 @@ pub struct Indexer {
     gather_until: Time,
     /// How far each debt has been put into the outbox.
     read_to: BTreeMap<DebtId, High>,
+    sorter: Option<Sorter>,
     progress: Progress,
+    recent: RecentScans,
     /// For the build that the roster wants.
     vacancy: (IndexBuild, VacancyCheck),
     switching: Option<Probe>,
@@ -82,23 +88,53 @@ impl Indexer {
         }
         if self.build.is_on() {
             tail.keep(state.ledger.last_revision(), env.now);
-            self.progress.tick(state, env.time_of_day);
+            self.progress.tick(state, env);
+            self.recent.forget_before(state.ledger.ext.indexed.since.max(tail.first()));
             self.outbox.tick();
             self.send_new(tail, state, env);
+            self.choose_sorter(state);
             self.pay_debts(state, env);
             env.wake_at(env.now);
         }
     }
 
     #[inline]
-    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
-        if self.build.is_on() {
-            self.outbox.poll(state.group(), self.build, proposals, env);
+    pub fn poll(&mut self, tail: &Tail, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
+        if self.build.is_on() && self.build == state.ledger.ext.indexed.build {
+            self.poll_while_on(tail, state, proposals, env);
         }
+    }
+
+    fn poll_while_on(
+        &mut self,
+        tail: &Tail,
+        state: &mut GroupState,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
+        let gathered = state.ledger.last_revision().0.saturating_sub(self.sent_to.0);
+        let may_send =
+            self.sent_to >= tail.first() && self.outbox.has_leisure() && !env.storage.log.room.is_low();
+        if gathered >= GATHERED_ENOUGH && may_send {
+            self.gather_until = env.now;
+            self.send_new(tail, state, env);
+        }
+        if let Some(sorter) = &mut self.sorter {
+            match sorter.poll(&mut self.outbox, state, env) {
+                Ending::GoesOn => {}
+                Ending::Paid(end) => {
+                    self.read_to.insert(sorter.debt, end);
+                    self.sorter = None;
+                }
+                Ending::Spoilt => self.sorter = None,
+            }
+        }
+        self.outbox.poll(state.group(), self.build, proposals, env);
     }
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
         self.outbox.handle_errand(id, outcome);
+        self.sorter.iter_mut().for_each(|sorter| sorter.handle_errand(id, outcome));
         self.vacancy.1.handle_errand(id, outcome);
     }
 
@@ -174,7 +210,7 @@ impl Indexer {
         }
         if self.sent_to < tail.first() {
             self.sent_to = tail.first();
-            self.outbox.push(Vec::new(), IndexCommand::Defer(self.build, self.sent_to));
+            self.outbox.push(&Entries::default(), IndexCommand::Defer(self.build, self.sent_to));
         } else if env.now >= self.gather_until {
             let mut puts: Vec<_> = tail.puts_since(self.sent_to).map(|put| (put.revision, put.key)).collect();
             if puts.len() > MAX_WAITING {
@@ -183,21 +219,42 @@ impl Indexer {
             } else {
                 self.gather_until = env.now + GATHER;
             }
-            let entries = puts.into_iter().filter_map(|(_, key)| entry::of_record(key)).collect();
-            self.outbox.push(entries, IndexCommand::Advance(self.build, next));
+            let entries = entry::of_records(puts.into_iter().map(|(_, key)| key));
+            self.outbox.push(&entries, IndexCommand::Advance(self.build, next));
             self.sent_to = next;
         }
+    }
+
+    fn choose_sorter(&mut self, state: &GroupState) {
+        let debt = debt_to_sort(state);
+        self.sorter.take_if(|sorter| debt.is_none_or(|debt| debt.id != sorter.debt));
+        if self.sorter.is_none()
+            && let Some((debt, keys)) = debt.and_then(|debt| Some((debt.id, self.unread_part(debt)?)))
+        {
+            // It is for the debt's first keys, and this leader may have paid those since.
+            let payment = state.ledger.ext.sorted_payment.as_ref();
+            let earlier = payment.filter(|payment| payment.debt == debt && !self.read_to.contains_key(&debt));
+            self.sorter = Some(Sorter::new(self.build, debt, keys, earlier));
+        }
+    }
+
+    /// Allows a build some work until the next tick, unless the machine `needs_pause`.
+    pub fn pace_build(&mut self, needs_pause: bool) {
+        self.sorter.iter_mut().for_each(|sorter| sorter.tick(needs_pause));
     }
 
     /// The newest debts go first. They are small, and would otherwise pile up behind that of a whole build. Where one catches up
     /// with others, each page pays them all, so that no record is sent once for each.
     fn pay_debts(&mut self, state: &mut GroupState, env: &mut Env) {
-        let debts = state.ledger.ext.indexed.debts.clone();
+        let debts = &state.ledger.ext.indexed.debts;
         self.read_to.retain(|id, _| debts.iter().any(|debt| debt.id == *id));
+        let debts = debts[usize::from(debt_to_sort(state).is_some())..].to_vec();
         let mut pages = 0..PAGES_A_TICK;
+        // A sorter keeps the outbox fuller than that, and must not starve the other debts.
+        let most_waiting = if self.sorter.is_some() { MAX_WAITING / 2 } else { WAITING_FOR_DEBTS };
         for debt in debts.iter().rev() {
             while let Some(mut rest) = self.unread_part(debt) {
-                if self.outbox.len() >= WAITING_FOR_DEBTS || pages.next().is_none() {
+                if self.outbox.len() >= most_waiting || pages.next().is_none() {
                     return;
                 }
                 let (mut level, mut since) = (Vec::new(), debt.since);
@@ -210,10 +267,11 @@ impl Indexer {
                         rest.high = rest.high.min(High::Key(part.low));
                     }
                 }
-                let Some((mut entries, end)) = read_page(&rest, since, state, env) else { break };
+                let Some((records, end)) = read_page(&rest, since, 0, state, env) else { break };
+                let mut entries = entry::of_records(records.iter().map(|record| record.key));
                 for id in level {
                     self.outbox
-                        .push(std::mem::take(&mut entries), IndexCommand::Pay(self.build, id, end.clone()));
+                        .push(&std::mem::take(&mut entries), IndexCommand::Pay(self.build, id, end.clone()));
                     self.read_to.insert(id, end.clone());
                 }
             }
@@ -227,28 +285,72 @@ impl Indexer {
 
     /// Answers a lookup's question, whose round has been confirmed.
     pub fn backlog(&self, parcel: &[u8], tail: &Tail, state: &GroupState) -> Outcome {
-        let indexed = &state.ledger.ext.indexed;
         let is_wanted = |key: &&[u8]| entry::parcel_of(key) == Some(parcel);
-        let recent = tail.puts_since(indexed.since).map(|put| put.key).filter(is_wanted);
+        let recent = tail.puts_since(state.ledger.ext.indexed.since).map(|put| put.key).filter(is_wanted);
         let keys: Vec<Key> = recent.take(MAX_RECENT_SCANS + 1).map(Key::from).collect();
+        let mut backlog = self.debts(keys.len() > MAX_RECENT_SCANS, tail, state);
+        backlog.keys = if planted!(LookupIgnoresBacklog) { Vec::new() } else { keys };
+        backlog.records_left = if parcel.is_empty() { self.records_left(state) } else { 0 };
+        Outcome::Admin(codec::encode(&backlog).into())
+    }
+
+    /// Does the same for the lookups of a shared round.
+    pub fn backlogs(&mut self, parcels: &Parcels, tail: &Tail, state: &GroupState, env: &Env) -> Outcome {
+        let (since, last) = (state.ledger.ext.indexed.since, state.ledger.last_revision());
+        let unindexed = match planted!(LookupIgnoresBacklog) {
+            true => Unindexed::default(),
+            false => self.recent.find(parcels, since, last, tail),
+        };
+        let backlog = self.debts(false, tail, state);
+        let unindexed_since = self.progress.bound(state.ledger.ext.indexed.least_owed(&Fences::all()), state);
+        let backlogs = Backlogs { backlog, unindexed, unindexed_since, lag: self.lag(state, env) };
+        Outcome::Admin(codec::encode(&backlogs).into())
+    }
+
+    /// Returns a backlog with no keys. It says whether scans may lack entries which the tail does not have, or which are `unlisted`.
+    fn debts(&self, has_unlisted: bool, tail: &Tail, state: &GroupState) -> Backlog {
+        let indexed = &state.ledger.ext.indexed;
         let is_in_memory = indexed.since > state.ledger.last_revision() || indexed.since >= tail.first();
-        let is_behind = !indexed.debts.is_empty() || !is_in_memory || keys.len() > MAX_RECENT_SCANS;
+        let is_behind = !indexed.debts.is_empty() || !is_in_memory || has_unlisted;
         let owes_since = if state.ledger.ext.needs_another_build() {
             Some(Revision::NONE)
         } else {
             (indexed.build.is_on() && is_behind)
                 .then(|| self.progress.bound(indexed.least_owed(&Fences::all()), state))
         };
-        let backlog = Backlog {
+        Backlog {
             build: indexed.build,
             coverage: state.nodes.coverage().total(),
-            keys: if planted!(LookupIgnoresBacklog) { Vec::new() } else { keys },
+            keys: Vec::new(),
             owes_since,
-            records_left: if parcel.is_empty() { records_owed(state) } else { 0 },
+            records_left: 0,
             is_blocked: self.is_blocked,
             has_lost_entries: indexed.has_lost_entries,
-        };
-        Outcome::Admin(codec::encode(&backlog).into())
+        }
+    }
+
+    fn lag(&self, state: &GroupState, env: &Env) -> Option<Duration> {
+        let is_sound =
+            self.build == state.ledger.ext.indexed.build && !state.ledger.ext.needs_another_build();
+        self.progress.lag(state, env).filter(|_| is_sound && self.build.is_on())
+    }
+
+    /// Sorting a record counts as a quarter of indexing it.
+    fn records_left(&self, state: &GroupState) -> u64 {
+        let (owed, done) = (records_owed(state), self.sorter.as_ref().map(|it| (it.read + 3 * it.sent) / 4));
+        owed.saturating_sub(done.unwrap_or(0)).max(owed.min(1))
+    }
+
+    /// Says how far it has come, for operators. Debts are soon paid, so with some it gives the lag of what was known before them.
+    pub fn status(&self, state: &GroupState, env: &Env) -> Option<IndexStatus> {
+        let indexed = &state.ledger.ext.indexed;
+        (env.format() >= Format::V10 && indexed.build.is_on() && self.build == indexed.build).then(|| {
+            let is_building = indexed.least_owed(&Fences::all()) == Revision::NONE;
+            IndexStatus {
+                records_left: if is_building { self.records_left(state) } else { 0 },
+                lag: self.lag(state, env).or(self.progress.last_known_lag(env)),
+            }
+        })
     }
 
     /// Reads a page of entries for a lookup. For a reservation it reads users' records instead, once no more can come.
@@ -283,6 +385,12 @@ impl Indexer {
     }
 }
 
+/// Returns the oldest debt, if it is of all records and the format lets it be paid in the index's order.
+fn debt_to_sort(state: &GroupState) -> Option<&Debt> {
+    let oldest = state.ledger.ext.indexed.debts.first();
+    oldest.filter(|debt| debt.since == Revision::NONE && state.ledger.format() >= Format::V10)
+}
+
 /// Counts the records of the leaves that debts cover, each once.
 fn records_owed(state: &GroupState) -> u64 {
     let (mut owed, mut records) = (Vec::<Fences>::new(), 0);
@@ -312,17 +420,18 @@ fn first_key_in_range(state: &GroupState, env: &mut Env) -> Option<Option<Key>> 
     Some(None)
 }
 
-/// Returns the entries for the first of these keys that the group serves, and where those keys end. It returns `None` while a
+/// Returns the records of the first of these keys that the group serves, and where those keys end. It returns `None` while a
 /// leaf is being read, or is in a handoff. The group may have to take that leaf back, so the debt must not pass it.
-fn read_page(
+pub(super) fn read_page(
     keys: &Fences,
     since: Revision,
+    max_rows: u32,
     state: &mut GroupState,
     env: &mut Env,
-) -> Option<(Vec<Key>, High)> {
+) -> Option<(Records, High)> {
     let first = |owed: Fences| Some((state.nodes.overlapping(Level::LEAF, &owed).next()?.leaving, owed));
     let Some((is_leaving, owed)) = keys.intersect(&ordinary_keys()).and_then(first) else {
-        return Some((Vec::new(), keys.high.clone()));
+        return Some((Records::default(), keys.high.clone()));
     };
     let extent = state.nodes.extents_within(Level::LEAF, &owed).next().filter(|_| !is_leaving)?;
     if since == Revision::NONE {
@@ -335,13 +444,12 @@ fn read_page(
             }
         }
     }
-    let (request, source) = (Changes::since(Scan::of(&extent), since), Source::of(state, &env.roster));
+    let request = Changes::since(Scan { max_rows, ..Scan::of(&extent) }, since);
+    let source = Source::of(state, &env.roster);
     let (notes, reader) = (&state.ledger.ext.removals, &mut Reader::of_nodes(&mut state.nodes, env));
     let Ok(Outcome::Changes(page)) = changes::read(&request, source, false, notes, reader) else {
         return None;
     };
-    Some((
-        page.records.iter().filter_map(|record| entry::of_record(record.key)).collect(),
-        page.covered(&extent).high,
-    ))
+    let end = page.covered(&extent).high;
+    Some((page.records, end))
 }

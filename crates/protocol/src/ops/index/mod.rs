@@ -8,8 +8,12 @@
 pub mod entry;
 pub mod hide;
 mod indexer;
+mod merge;
 mod outbox;
+mod pace;
 mod progress;
+mod recent;
+mod sorter;
 mod sweep;
 mod transfer;
 mod vacancy;
@@ -19,16 +23,19 @@ use rightlink_wire::{Outcome, index_keys, reserved_keys};
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
+pub use self::pace::Reaches;
+pub use self::progress::Mark;
 pub use self::sweep::IndexSweep;
 pub use self::transfer::{
     Handed, build_of, make_way, may_have_records, note_letting_go, records_among, take_over,
 };
-use super::Applied;
 use super::records::{clear, write};
+use super::{Applied, Command, Proposals};
 use crate::base::codec;
 use crate::base::planted::planted;
+use crate::message::entries::Entries;
 use crate::roster::IndexBuild;
-use crate::state::{DebtId, GroupMeta, GroupState, Nodes};
+use crate::state::{DebtId, GroupMeta, GroupState, Node, Nodes, Pins, SortedPayment};
 use crate::{Format, Index};
 
 /// All but the first are for one build, and do nothing in another.
@@ -43,6 +50,9 @@ pub enum IndexCommand {
     /// Its leader no longer has those in memory, so they become a debt.
     Defer(IndexBuild, Revision),
     Pay(IndexBuild, DebtId, High),
+    /// The same as `Store`, in less time. This and the next need format 10.
+    StorePacked(IndexBuild, Entries),
+    PayInPart(IndexBuild, SortedPayment),
 }
 
 impl IndexCommand {
@@ -55,15 +65,18 @@ impl IndexCommand {
         match self {
             IndexCommand::Switch(build) => switch(build, at, state),
             IndexCommand::Store(build, entries) => {
-                let is_current = build == indexed.build;
-                let stored = entries.iter().map(|entry| {
-                    entry.as_ref().is_some_and(|key| is_current && store(key, at, &mut state.nodes))
-                });
-                return Applied::Done(Outcome::Admin(codec::encode(&stored.collect::<Vec<_>>()).into()));
+                return store(
+                    build,
+                    entries.iter().map(|entry| entry.as_deref().unwrap_or_default()),
+                    at,
+                    state,
+                );
             }
+            IndexCommand::StorePacked(build, entries) => return store(build, entries.iter(), at, state),
             IndexCommand::Advance(build, _)
             | IndexCommand::Defer(build, _)
             | IndexCommand::Pay(build, ..)
+            | IndexCommand::PayInPart(build, _)
                 if build != indexed.build => {}
             IndexCommand::Advance(_, to) => indexed.since = indexed.since.max(to),
             IndexCommand::Defer(_, to) => {
@@ -72,18 +85,85 @@ impl IndexCommand {
                 }
                 indexed.since = indexed.since.max(to);
             }
-            IndexCommand::Pay(_, debt, end) => indexed.pay(debt, &end),
+            IndexCommand::Pay(_, debt, end) => {
+                indexed.pay(debt, &end);
+                state.ledger.ext.sorted_payment.take_if(|payment| payment.debt == debt);
+            }
+            IndexCommand::PayInPart(_, payment) if planted!(PartPaysWholeDebt) => {
+                indexed.pay(payment.debt, &payment.end)
+            }
+            IndexCommand::PayInPart(_, payment) => state.ledger.ext.sorted_payment = Some(payment),
         }
         Applied::Nothing
     }
 }
 
-/// An entry takes no revision, so no feed hears of it.
-fn store(entry: &Key, at: Index, nodes: &mut Nodes) -> bool {
-    let put = |leaf: &mut _| {
-        write::change_leaf(Record::new(entry, Some(&[])), Revision::NONE, leaf, crate::state::Pins::NONE)
-    };
-    nodes.edit(Level::LEAF, Point::At(entry), at, put).is_some()
+/// Stores those of the entries that are not empty and whose leaves are here. An entry takes no revision, so no feed hears of it.
+fn store<'a>(
+    build: IndexBuild,
+    entries: impl Iterator<Item = &'a [u8]>,
+    at: Index,
+    state: &mut GroupState,
+) -> Applied {
+    let (mut entries, mut stored) = (entries.peekable(), Vec::new());
+    let is_current = build == state.ledger.ext.indexed.build;
+    while let Some(first) = entries.next() {
+        let put_all = |leaf: &mut Node| {
+            let mut next = Some(first);
+            while let Some(entry) = next {
+                write::change_leaf(Record::new(entry, Some(&[])), Revision::NONE, leaf, Pins::NONE);
+                stored.push(true);
+                next = entries.next_if(|&entry| is_in_same_leaf(entry, first, leaf.fences()));
+            }
+        };
+        if first.is_empty()
+            || !is_current
+            || state.nodes.edit(Level::LEAF, Point::At(first), at, put_all).is_none()
+        {
+            stored.push(false);
+        }
+    }
+    Applied::Done(Outcome::Admin(codec::encode(&stored).into()))
+}
+
+fn is_in_same_leaf(entry: &[u8], other: &[u8], leaf: &Fences) -> bool {
+    entry >= other && leaf.high.is_above(entry)
+}
+
+/// Returns the command that stores those of the entries for which the group `can_take` some. That is asked once for each leaf.
+///
+/// A leaf is first cut so that no part gets more than `most_a_leaf`. Otherwise a build would put tens of thousands into it before
+/// its split was committed, each between two others.
+pub fn storing<'a>(
+    build: IndexBuild,
+    entries: impl Iterator<Item = &'a [u8]>,
+    most_a_leaf: usize,
+    GroupState { nodes, ledger, .. }: &mut GroupState,
+    proposals: &mut Proposals,
+    mut can_take: impl FnMut(Point<'_>, &mut Nodes) -> bool,
+) -> IndexCommand {
+    let (mut entries, mut taken, mut of_leaf) = (entries.peekable(), Entries::default(), Vec::new());
+    while let Some(first) = entries.next() {
+        let leaf = nodes.serving(Level::LEAF, Point::At(first));
+        let is_alike = |entry: &&[u8]| leaf.is_some_and(|leaf| is_in_same_leaf(entry, first, leaf.fences()));
+        of_leaf.clear();
+        of_leaf.push(first);
+        of_leaf.extend(std::iter::from_fn(|| entries.next_if(is_alike)));
+        let may_cut = leaf.is_some_and(|leaf| !leaf.is_segment());
+        let is_taken = leaf.is_some() && can_take(Point::At(first), nodes);
+        of_leaf.iter().for_each(|entry| taken.push(if is_taken { entry } else { &[] }));
+        let parts = if is_taken && may_cut { of_leaf.len().div_ceil(most_a_leaf) } else { 1 };
+        for place in (1..parts).map(|part| part * of_leaf.len() / parts) {
+            let (before, after) = (of_leaf[place - 1], of_leaf[place]);
+            if before < after {
+                proposals.push(&Command::Cut(Key::between(before, after)));
+            }
+        }
+    }
+    match ledger.format() >= Format::V10 {
+        true => IndexCommand::StorePacked(build, taken),
+        false => IndexCommand::Store(build, taken.to_keys()),
+    }
 }
 
 fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
@@ -93,6 +173,7 @@ fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
             drop_entries(&Fences::all(), at, state);
         }
         state.ledger.ext.indexed.begin(build, next_revision);
+        state.ledger.ext.sorted_payment = None;
     }
 }
 
@@ -125,8 +206,8 @@ pub fn note_giving_up(keys: &Fences, state: &mut GroupState) {
 mod tests {
     use super::*;
     use crate::message::index::Backlog;
+    use crate::ops;
     use crate::ops::records::tail::Tail;
-    use crate::ops::{self, Command};
     use crate::roster::{FIRST_GROUP, Settings};
     use crate::{Format, Limits};
 

@@ -7,15 +7,19 @@ use rightlink_tree::{GroupId, Key};
 use rightlink_wire::Outcome;
 
 use super::IndexCommand;
+use crate::Format;
 use crate::base::codec;
 use crate::env::Env;
+use crate::message::entries::Entries;
 use crate::message::index::IndexAsk;
-use crate::message::query::{Ask, InternalQuery, InternalQueryId};
+use crate::message::query::{InternalQuery, InternalQueryId};
 use crate::ops::{Command, Proposals};
 use crate::roster::IndexBuild;
 
+/// Each may be for another leaf, so that storing them takes most of a millisecond.
 const ENTRIES_A_QUERY: usize = 256;
-const QUERIES_IN_FLIGHT: usize = 16;
+/// So many queries may always be in flight, and up to so many while they have no more entries than the former could.
+const QUERIES_IN_FLIGHT: (usize, usize) = (16, 128);
 
 #[derive(Default)]
 pub struct Outbox {
@@ -23,15 +27,26 @@ pub struct Outbox {
     /// rounds up to it are.
     rounds: VecDeque<(usize, IndexCommand)>,
     first_round: u64,
-    ready: VecDeque<Parcel>,
-    in_flight: BTreeMap<InternalQueryId, Parcel>,
+    ready: VecDeque<Batch>,
+    in_flight: BTreeMap<InternalQueryId, Batch>,
     /// Their last query stored none of them, so they wait for a tick.
-    refused: Vec<Parcel>,
+    refused: Vec<Batch>,
     entries: usize,
+    entries_in_flight: usize,
 }
 
-/// The entries of one query, and the number of their round.
-type Parcel = (u64, Vec<Key>);
+/// The entries of one query.
+struct Batch {
+    round: u64,
+    entries: Entries,
+    len: usize,
+}
+
+impl Batch {
+    fn of(round: u64, entries: &[&[u8]]) -> Batch {
+        Batch { round, entries: entries.iter().copied().collect(), len: entries.len() }
+    }
+}
 
 impl Outbox {
     /// Returns how much waits. A round that has no entries counts too.
@@ -39,27 +54,54 @@ impl Outbox {
         self.entries + self.rounds.len()
     }
 
+    /// Whether it keeps up so easily that nothing is gained by gathering more entries for each query.
+    pub fn has_leisure(&self) -> bool {
+        self.ready.is_empty() && self.refused.is_empty() && 2 * self.in_flight.len() <= QUERIES_IN_FLIGHT.0
+    }
+
     /// Adds a round, and the command that will say that it is done.
-    pub fn push(&mut self, mut entries: Vec<Key>, done: IndexCommand) {
-        entries.sort_unstable();
-        let round = self.first_round + self.rounds.len() as u64;
-        self.ready.extend(entries.chunks(ENTRIES_A_QUERY).map(|entries| (round, entries.to_vec())));
-        self.entries += entries.len();
-        self.rounds.push_back((entries.len(), done));
+    pub fn push(&mut self, entries: &Entries, done: IndexCommand) {
+        let sorted = entries.sorted();
+        let round = self.begin_round(sorted.len(), done);
+        self.ready.extend(sorted.chunks(ENTRIES_A_QUERY).map(|entries| Batch::of(round, entries)));
+    }
+
+    /// Does the same for some entries that are neighbours in the index, and so go in one query. Returns their number.
+    pub fn push_sorted(&mut self, entries: Entries, done: IndexCommand) -> usize {
+        let len = entries.iter().count();
+        let round = self.begin_round(len, done);
+        self.ready.push_back(Batch { round, entries, len });
+        len
+    }
+
+    fn begin_round(&mut self, entries: usize, done: IndexCommand) -> u64 {
+        self.entries += entries;
+        self.rounds.push_back((entries, done));
+        self.first_round + self.rounds.len() as u64 - 1
     }
 
     pub fn tick(&mut self) {
         self.ready.extend(self.refused.drain(..));
     }
 
+    fn has_room(&self) -> bool {
+        let (always, most) = QUERIES_IN_FLIGHT;
+        self.in_flight.len() < if self.entries_in_flight < always * ENTRIES_A_QUERY { most } else { always }
+    }
+
     /// Sends what it may, and proposes the commands of the rounds that are done.
     pub fn poll(&mut self, group: GroupId, build: IndexBuild, proposals: &mut Proposals, env: &mut Env) {
-        while self.in_flight.len() < QUERIES_IN_FLIGHT
-            && let Some(parcel) = self.ready.pop_front()
+        while self.has_room()
+            && let Some(batch) = self.ready.pop_front()
         {
-            let (id, ask) = (InternalQueryId(env.rng.u64(..)), IndexAsk::Store(build, parcel.1.clone()));
-            env.errands.push(InternalQuery { group, id, ask: Ask::Index(Box::new(ask)) });
-            self.in_flight.insert(id, parcel);
+            let ask = match env.format() >= Format::V10 {
+                true => IndexAsk::StorePacked(build, batch.entries.clone()),
+                false => IndexAsk::Store(build, batch.entries.iter().map(Key::from).collect()),
+            };
+            let id = InternalQueryId(env.rng.u64(..));
+            env.errands.push(InternalQuery { group, id, ask: ask.into() });
+            self.entries_in_flight += batch.len;
+            self.in_flight.insert(id, batch);
         }
         while let Some((0, _)) = self.rounds.front()
             && let Some((_, done)) = self.rounds.pop_front()
@@ -70,19 +112,22 @@ impl Outbox {
     }
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
-        let Some((round, mut entries)) = self.in_flight.remove(&id) else { return };
+        let Some(Batch { round, entries, len }) = self.in_flight.remove(&id) else { return };
         let answer = if let Outcome::Admin(answer) = outcome { codec::decode(answer).ok() } else { None };
-        let (mut is_stored, sent) = (answer.into_iter().flat_map(Vec::<bool>::into_iter), entries.len());
-        entries.retain(|_| is_stored.next() != Some(true));
-        let stored = sent - entries.len();
+        let mut is_stored = answer.into_iter().flat_map(Vec::<bool>::into_iter);
+        let mut rest = Vec::from_iter(entries.iter().filter(|_| is_stored.next() != Some(true)));
+        let stored = len - rest.len();
         self.rounds[(round - self.first_round) as usize].0 -= stored;
         self.entries -= stored;
+        self.entries_in_flight -= len;
         if stored == 0 {
             // A query goes by its first entry, whose group may be down while those of the others are not.
-            entries.rotate_left(sent / 2);
-            self.refused.push((round, entries));
-        } else if !entries.is_empty() {
-            self.ready.push_front((round, entries));
+            rest.rotate_left(len / 2);
+            self.refused.push(Batch::of(round, &rest));
+        } else if !rest.is_empty() {
+            // If the rest are for many groups, one query should not visit them all in turn.
+            let part = if rest.len() > 8 * stored { rest.len().div_ceil(2) } else { rest.len() };
+            rest.chunks(part).for_each(|entries| self.ready.push_front(Batch::of(round, entries)));
         }
     }
 }

@@ -126,8 +126,10 @@ impl IndexSweep {
     }
 
     /// Must be called before these entries are proposed for storing.
-    pub fn spare(&mut self, entries: &[Key]) {
-        entries.iter().for_each(|entry| _ = self.candidates.remove(entry));
+    pub fn spare(&mut self, entries: &[&[u8]]) {
+        if !self.candidates.is_empty() {
+            entries.iter().for_each(|&entry| _ = self.candidates.remove(&Key::from(entry)));
+        }
     }
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {

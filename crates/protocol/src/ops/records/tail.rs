@@ -112,7 +112,9 @@ impl Tail {
                 IndexCommand::Store(..)
                 | IndexCommand::Advance(..)
                 | IndexCommand::Defer(..)
-                | IndexCommand::Pay(..),
+                | IndexCommand::Pay(..)
+                | IndexCommand::StorePacked(..)
+                | IndexCommand::PayInPart(..),
             ) => true,
             // The handoff itself says which of its records the index lacks.
             Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),

@@ -2,7 +2,7 @@
 
 #![deny(clippy::wildcard_enum_match_arm)]
 
-use rightlink_tree::{Key, Level, Point};
+use rightlink_tree::Point;
 use rightlink_wire::{FailureKind, Op, Write};
 
 use super::Leader;
@@ -13,7 +13,7 @@ use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::identity::mend::{self, Obstacle};
 use crate::ops::identity::recover;
-use crate::ops::index::IndexCommand;
+use crate::ops::index;
 use crate::ops::records::pins::PinCommand;
 use crate::ops::records::{logged, revisions, sweep};
 use crate::ops::tree::handoff;
@@ -151,19 +151,26 @@ impl Leader {
     /// Proposes the entries that this group can take just now, or has a question about the index wait for a round.
     fn handle_index_query(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         let Ask::Index(ask) = &query.ask else { unreachable!("its caller has looked") };
-        let IndexAsk::Store(build, entries) = &**ask else { return self.rounds.push(query) };
-        self.chores.index_sweep.spare(entries);
-        let nodes = &mut core.state.nodes;
-        let mut can_take = |entry: &&Key| {
-            let point = Point::At(entry);
-            nodes.serves(Level::LEAF, point) && {
+        let (build, entries) = if let IndexAsk::StorePacked(build, entries) = &**ask {
+            (*build, Vec::from_iter(entries.iter()))
+        } else if let IndexAsk::Store(build, entries) = &**ask {
+            (*build, entries.iter().map(|entry| &entry[..]).collect())
+        } else {
+            return self.rounds.push(query);
+        };
+        self.chores.index_sweep.spare(&entries);
+        let most_a_leaf = env.roster.settings.leaf_records as usize;
+        // What entries cost goes by the leaves that they are for.
+        let store = index::storing(
+            build,
+            entries.into_iter(),
+            most_a_leaf,
+            &mut core.state,
+            &mut self.proposals,
+            |point, nodes| {
                 self.chores.count(point, true, nodes, env);
                 compaction::obstacle_to_write(point, nodes, env).is_none()
-            }
-        };
-        let store = IndexCommand::Store(
-            *build,
-            entries.iter().map(|entry| Some(entry).filter(&mut can_take).cloned()).collect(),
+            },
         );
         self.propose(Command::Index(store), query);
     }

@@ -127,7 +127,7 @@ impl Admission {
                 }
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }
-            Ask::Index(ask) if matches!(**ask, IndexAsk::Store(..)) => {
+            Ask::Index(ask) if matches!(**ask, IndexAsk::Store(..) | IndexAsk::StorePacked(..)) => {
                 let has_room = self.majority_has_room && self.majority_can_store && self.all_have_memory;
                 if !has_room || env.storage.log.room.is_low() || env.health.disk_full {
                     return Some(Answer::failed(FailureKind::DiskFull, "the index's group has no room"));

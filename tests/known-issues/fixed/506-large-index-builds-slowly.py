@@ -3,7 +3,7 @@
 Each read of a disk takes 3 ms. On a starved computer the first build is slow too, which hides the bug.
 """
 
-# fails sometimes
+# passes
 
 import math
 import subprocess

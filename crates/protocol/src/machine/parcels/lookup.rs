@@ -1,0 +1,318 @@
+//! One page of one parcel's scans, in three steps of searches.
+//!
+//! 1. The parcel's entries are read. They include all that a group had logged as indexed when it answered a round.
+//! 2. The record of each scan that the round or an entry has named is read, so an entry whose record has gone shows nothing.
+//! 3. Each receipt that the client presents is checked, unless its group has just answered in the same term. The client gets the
+//!    receipts of all that have answered, and so sees which others it should have presented. Those of the round are left out if
+//!    it has had them before, with the same [`Terms`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_tree::{GroupId, Key, RowsBuilder};
+use rightlink_wire::{Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts};
+
+use super::reason_of;
+use super::round::Terms;
+use crate::base::codec;
+use crate::base::planted::planted;
+use crate::env::Env;
+use crate::message::index::{Findings, IndexAsk, ParcelHash};
+use crate::message::query::Ask;
+use crate::ops::index::Mark;
+use crate::ops::index::entry::{self, Position};
+use crate::roster::IndexBuild;
+use crate::{ClientId, PartyId, Time};
+
+const SCANS_A_PAGE: usize = 64;
+const BYTES_A_PAGE: usize = Scan::MAX_BYTES as usize;
+
+/// Tells the search for entries from those for records and for receipts, which are numbered from zero in their order.
+pub const OF_ENTRIES: u16 = u16::MAX;
+
+/// Says that in this build a parcel's later scans all have their entries, but for these. Only the client that forges one is misled.
+type Proof = (IndexBuild, Vec<Position>);
+
+pub struct Lookup {
+    pub asker: (ClientId, u64),
+    pub party: PartyId,
+    pub request: Where,
+    pub seen: Seen,
+    pub build: IndexBuild,
+    pub deadline: Time,
+    /// The searches of this step that have not ended.
+    pub awaited: usize,
+    arrived: Time,
+    step: Step,
+    /// The scans that may lack their entries.
+    unindexed: Vec<Position>,
+    /// Why there may be more of those.
+    gap: Option<Gap>,
+    /// If there may, or no round was awaited: a time before which none of them was acknowledged.
+    watermark: Option<Mark>,
+    terms: Option<Arc<Terms>>,
+    /// The first scans that there may be. One more than a page is kept, as the next page's start.
+    candidates: BTreeSet<Position>,
+    found: BTreeMap<Position, Bytes>,
+    most_bytes: usize,
+    next_page: Option<Position>,
+    /// Why one of its own searches has failed.
+    failure: Option<String>,
+    receipts: BTreeMap<GroupId, Receipt>,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Entries,
+    Records,
+    Receipts,
+}
+
+impl Lookup {
+    pub fn new(
+        asker: (ClientId, u64),
+        party: PartyId,
+        request: Where,
+        seen: Seen,
+        deadline: Time,
+        env: &Env,
+    ) -> Lookup {
+        Lookup {
+            asker,
+            party,
+            request,
+            seen,
+            build: env.roster.parcel_index(),
+            deadline,
+            awaited: 0,
+            arrived: env.now,
+            step: Step::Entries,
+            unindexed: Vec::new(),
+            gap: None,
+            watermark: None,
+            terms: None,
+            candidates: BTreeSet::new(),
+            found: BTreeMap::new(),
+            most_bytes: BYTES_A_PAGE,
+            next_page: None,
+            failure: None,
+            receipts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether the request has a proof that still holds. One that does not is dropped.
+    pub fn take_proof(&mut self) -> bool {
+        let proof = Some(&self.request.proof).filter(|proof| !proof.is_empty());
+        match proof.and_then(|proof| codec::decode::<Proof>(proof).ok()) {
+            Some((build, unindexed)) if build == self.build => self.unindexed = unindexed,
+            _ => self.request.proof.clear(),
+        }
+        !self.request.proof.is_empty()
+    }
+
+    /// Returns whether the client accepts an answer that is complete only up to the `watermark`.
+    pub fn take_watermark(&mut self, watermark: Option<Mark>, env: &Env) -> bool {
+        let accepts = |mark: &Mark| self.accepts_staleness() && mark.age(env) <= self.request.max_staleness;
+        self.watermark = watermark.filter(accepts);
+        self.watermark.is_some()
+    }
+
+    fn accepts_staleness(&self) -> bool {
+        !self.request.max_staleness.is_zero() && !self.request.parcel.is_empty()
+    }
+
+    /// Takes what a round has found. `watermark` is the latest for this lookup's build.
+    pub fn take_findings(&mut self, findings: &Findings, terms: &Arc<Terms>, watermark: Option<Mark>) {
+        let parcel = ParcelHash::of(&self.request.parcel);
+        let gap =
+            |reason: &str, complete_until| Gap { reason: reason.into(), complete_until, ..Gap::default() };
+        self.unindexed = findings.unindexed.of(parcel).collect();
+        let crowded = findings
+            .unindexed
+            .is_crowded(parcel)
+            .then(|| gap("the index is behind", findings.unindexed_since));
+        let switched =
+            (findings.build != self.build).then(|| gap("the index is being turned on or off", None));
+        self.gap = [findings.gap.clone(), switched, crowded]
+            .into_iter()
+            .flatten()
+            .min_by_key(|gap| gap.complete_until);
+        self.watermark = watermark.filter(|_| self.gap.is_some() && self.accepts_staleness());
+        self.terms = Some(terms.clone());
+    }
+
+    pub fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// Returns the first searches. The page may have so many bytes of values.
+    pub fn begin_reading(&mut self, most_bytes: usize) -> Vec<(u16, Ask)> {
+        let asked = Some(self.request.max_bytes as usize).filter(|&asked| asked > 0);
+        self.most_bytes = BYTES_A_PAGE.min(most_bytes).min(asked.unwrap_or(usize::MAX));
+        (0..self.unindexed.len()).for_each(|place| self.add_candidate(self.unindexed[place]));
+        let Where { parcel, cursor, .. } = &self.request;
+        Vec::from_iter((!parcel.is_empty()).then(|| self.read_entries(entry::at(parcel, cursor).into())))
+    }
+
+    /// Returns the searches of the next step, if there is one.
+    pub fn next_step(&mut self, env: &Env) -> Option<Vec<(u16, Ask)>> {
+        let asks;
+        (self.step, asks) = match self.step {
+            Step::Entries => (Step::Records, self.read_records()),
+            Step::Records => (Step::Receipts, self.check_receipts(env)),
+            Step::Receipts => return None,
+        };
+        Some(asks)
+    }
+
+    /// Returns a further search of the same step, if one is needed.
+    pub fn handle_outcome(
+        &mut self,
+        search: u16,
+        outcome: Outcome,
+        receipt: Option<Receipt>,
+    ) -> Option<(u16, Ask)> {
+        self.awaited -= 1;
+        receipt.into_iter().for_each(|receipt| self.keep(receipt));
+        match self.step {
+            Step::Entries => return self.handle_entries(outcome),
+            Step::Records => self.handle_record(search.into(), outcome),
+            Step::Receipts => self.handle_check(search.into(), outcome),
+        }
+        None
+    }
+
+    fn keep(&mut self, receipt: Receipt) {
+        let latest = self.receipts.entry(receipt.group).or_insert(receipt);
+        *latest = std::cmp::max_by_key(*latest, receipt, |receipt| receipt.index);
+    }
+
+    fn note_failure(&mut self, outcome: &Outcome) {
+        self.failure.get_or_insert_with(|| reason_of(outcome));
+    }
+
+    fn add_candidate(&mut self, position: Position) {
+        if position[..] >= self.request.cursor[..]
+            && self.candidates.insert(position)
+            && self.candidates.len() > SCANS_A_PAGE + 1
+        {
+            self.candidates.pop_last();
+        }
+    }
+
+    fn read_entries(&self, from: Bytes) -> (u16, Ask) {
+        let to = Some(Key::after(&entry::at(&self.request.parcel, &[u8::MAX; size_of::<Position>()])).into());
+        let scan = Scan { from, to, reverse: false, max_rows: SCANS_A_PAGE as u32 + 1, max_bytes: 0 };
+        (OF_ENTRIES, IndexAsk::Read(self.build, scan).into())
+    }
+
+    /// Returns the search for further entries, if those could still be among the first.
+    fn handle_entries(&mut self, outcome: Outcome) -> Option<(u16, Ask)> {
+        let Outcome::Page(page) = outcome else {
+            self.note_failure(&outcome);
+            return None;
+        };
+        page.rows
+            .iter()
+            .filter_map(|(key, _)| entry::position_of_entry(key))
+            .for_each(|at| self.add_candidate(at));
+        let last_wanted =
+            self.candidates.iter().nth(SCANS_A_PAGE).map(|last| entry::at(&self.request.parcel, last));
+        let cursor = page.cursor.filter(|cursor| last_wanted.is_none_or(|last| cursor[..] <= last[..]))?;
+        Some(self.read_entries(cursor))
+    }
+
+    fn read_records(&mut self) -> Vec<(u16, Ask)> {
+        if self.candidates.len() > SCANS_A_PAGE {
+            self.next_page = self.candidates.pop_last();
+        }
+        let get =
+            |position| Ask::Op(Op::Get { key: entry::record_at(position, &self.request.parcel).into() });
+        (0..).zip(self.candidates.iter().map(get)).collect()
+    }
+
+    fn handle_record(&mut self, candidate: usize, outcome: Outcome) {
+        let position = *self.candidates.iter().nth(candidate).expect("each search is for a candidate");
+        match outcome {
+            _ if self.next_page.is_some_and(|next| position >= next) => {}
+            Outcome::Value(value) => self.found.extend(value.map(|value| (position, value))),
+            failure => self.note_failure(&failure),
+        }
+        while self.found.len() > 1 && self.found.values().map(Bytes::len).sum::<usize>() > self.most_bytes {
+            self.next_page = self.found.pop_last().map(|(position, _)| position);
+        }
+    }
+
+    fn check_receipts(&mut self, env: &Env) -> Vec<(u16, Ask)> {
+        if let Some(terms) = self.terms.clone() {
+            if terms.digest == self.request.known_terms {
+                let presented = self.seen.receipts().iter().filter_map(|receipt| terms.of(receipt.group));
+                Vec::from_iter(presented).into_iter().for_each(|receipt| self.keep(receipt));
+            } else {
+                terms.receipts.iter().for_each(|&receipt| self.keep(receipt));
+            }
+        }
+        let is_due = |receipt: &Receipt| {
+            env.roster.groups.contains_key(&receipt.group)
+                && self.receipts.get(&receipt.group).is_none_or(|given| given.hash != receipt.hash)
+        };
+        let due = (0..).zip(self.seen.receipts()).filter(|(_, receipt)| is_due(receipt));
+        due.map(|(search, &receipt)| (search, Ask::CheckReceipt(receipt))).collect()
+    }
+
+    /// If a receipt could not be checked, its group's new one is withheld. The client would take that for an acceptance.
+    fn handle_check(&mut self, presented: usize, outcome: Outcome) {
+        let group = self.seen.receipts()[presented].group;
+        if matches!(outcome, Outcome::Failed(_)) && self.receipts.remove(&group).is_some() {
+            self.note_failure(&outcome);
+        }
+    }
+
+    /// Returns for how long before the request the answer may lack scans, if that is known.
+    ///
+    /// The clock is read only now, when the groups have been heard. It may have stood still before, and has caught up with theirs.
+    fn staleness(&self, env: &Env) -> Option<Duration> {
+        match self.watermark {
+            _ if self.failure.is_some() || !self.accepts_staleness() || !self.request.proof.is_empty() => {
+                None
+            }
+            Some(watermark) => Some(watermark.age(env).saturating_sub(env.now - self.arrived)),
+            None => self.gap.is_none().then_some(Duration::ZERO),
+        }
+    }
+
+    fn proof(&self) -> Option<Bytes> {
+        let next_page = self.next_page?;
+        let is_later = |position: &Position| *position >= next_page && !planted!(ProofForgetsBacklog);
+        let proof: Proof = (self.build, self.unindexed.iter().copied().filter(is_later).collect());
+        Some(Bytes::from(codec::encode(&proof))).filter(|proof| proof.len() <= Where::MAX_PROOF_BYTES)
+    }
+
+    pub fn into_outcome(mut self, env: &Env) -> Outcome {
+        let (staleness, behind) = (self.staleness(env), self.gap.clone());
+        let unexplained = |reason| Gap { reason, ..Gap::default() };
+        let gap = match (self.failure.take(), staleness) {
+            (Some(_), _) if behind.as_ref().is_some_and(|gap| gap.complete_until.is_none()) => behind,
+            (Some(reason), _) => Some(unexplained(reason)),
+            (None, Some(staleness)) if staleness <= self.request.max_staleness => None,
+            (None, Some(_)) => behind.or(Some(unexplained("the index is behind".into()))),
+            (None, None) => behind,
+        };
+        let mut scans = RowsBuilder::default();
+        for (position, value) in &self.found {
+            scans.push(&entry::record_at(position, &self.request.parcel), value);
+        }
+        let is_whole = gap.is_none();
+        Outcome::Whereabouts(Box::new(Whereabouts {
+            scans: scans.finish(),
+            cursor: self.next_page.map(|position| Bytes::copy_from_slice(&position)),
+            gap,
+            staleness,
+            proof: self.proof().filter(|_| is_whole).unwrap_or_default(),
+            terms: self.terms.filter(|_| self.gap.is_none() && is_whole).map_or(0, |terms| terms.digest),
+            receipts: self.receipts.into_values().collect(),
+        }))
+    }
+}
