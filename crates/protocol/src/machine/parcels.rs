@@ -12,6 +12,7 @@ mod rounds;
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Outcome, Reason, Receipt, Seen, Where, words};
 
 use self::lookup::{Lookup, OF_ENTRIES};
@@ -125,12 +126,12 @@ impl ParcelLookups {
     /// Takes the outcome of one of a round's searches.
     pub fn handle_backlog(
         &mut self,
-        round: PassId,
+        search: (PassId, Option<GroupId>),
         outcome: Outcome,
         receipt: Option<Receipt>,
         env: &mut Env,
     ) {
-        self.rounds.handle_outcome(round, outcome, receipt, &mut self.ready, env);
+        self.rounds.handle_outcome(search, outcome, receipt, &mut self.ready, env);
     }
 
     /// Ends a lookup that has no scan to give, because this search could not reach its entries. Returns whom to give the

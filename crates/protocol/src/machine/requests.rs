@@ -206,9 +206,12 @@ impl Machine {
                         ),
                     }
                 }
-                Owner::Backlog(round) => {
-                    self.parcels.handle_backlog(round, finished.outcome, finished.receipt, &mut self.env)
-                }
+                Owner::Backlog(round, group) => self.parcels.handle_backlog(
+                    (round, group),
+                    finished.outcome,
+                    finished.receipt,
+                    &mut self.env,
+                ),
                 Owner::Round(pass, group) => {
                     let is_cut_off = self.replicas.has_no_majority(&self.env);
                     self.snapshot_rounds.handle_outcome(

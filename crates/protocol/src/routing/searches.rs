@@ -51,8 +51,8 @@ pub enum Owner {
     InternalQuery(GroupId, InternalQueryId),
     /// A lookup of a parcel, and which of its searches this is.
     Lookup(LookupId, u16, crate::PartyId),
-    /// A round that asks the groups what they have yet to index.
-    Backlog(PassId),
+    /// A round that asks the groups what they have yet to index, and the group that this search asks, unless it is for the host.
+    Backlog(PassId, Option<GroupId>),
     /// A pass of a round about a snapshot, and the group that this search asks.
     Round(PassId, GroupId),
 }

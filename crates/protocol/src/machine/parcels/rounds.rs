@@ -7,7 +7,7 @@
 //! Each round also shows how far the index is behind, and so moves the *watermark*. What was true of a build stays true, so a machine
 //! keeps the latest that it has learnt. It only grows old while a group is down.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use crate::base::codec;
 use crate::base::planted::planted;
 use crate::cluster::leader_cache::Target;
 use crate::env::Env;
-use crate::message::index::{Findings, IndexAsk, ParcelHash, Parcels, RoundAsk};
+use crate::message::index::{Backlogs, Findings, IndexAsk, ParcelHash, Parcels, RoundAsk};
 use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Mark;
 use crate::roster::{IndexBuild, Stage, is_roster_group};
@@ -30,15 +30,15 @@ use crate::routing::{Owner, PassId};
 use crate::{Format, MachineId, Time};
 
 /// A machine's shared rounds begin so far apart for each group that they ask. They then take well under a core, however large the
-/// cluster is.
-const PACE_A_GROUP: Duration = Duration::from_micros(50);
+/// cluster is. If they are slow, they begin twice their duration apart, up to the second span for each group.
+const PACE_A_GROUP: (Duration, Duration) = (Duration::from_micros(50), Duration::from_micros(500));
 const SHARED_AT_ONCE: usize = 2;
 const PARCELS_A_ROUND: usize = 16_384;
 const MAX_GUESTS: usize = 4096;
 /// The rounds that are not shared ask at most so many groups between them.
 const MAX_QUESTIONS: usize = 8192;
-/// While lookups go by the watermark, it is renewed this often.
-const REFRESH_EVERY: Duration = Duration::from_millis(250);
+/// While lookups go by the watermark, it is renewed this often, or if that is less often, once in so much time for each group.
+const REFRESH_EVERY: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(4));
 /// The host renews it anyway, so that there is one when a group dies. Each round ends the cluster's quiescence.
 const IDLE_REFRESH_EVERY: Duration = Duration::from_secs(60);
 const FIRST_REFRESH_EVERY: Duration = Duration::from_secs(1);
@@ -66,6 +66,10 @@ pub struct Rounds {
     /// When the last shared round began, and the last in which this machine asked the groups itself.
     began_at: Option<Time>,
     asked_at: Option<Time>,
+    /// How long after that it may ask them again.
+    pace: Duration,
+    /// The groups that had no keys when they last answered. They are asked only if the others' do not tile the key space.
+    keyless: BTreeSet<GroupId>,
     watermark: Option<(IndexBuild, Mark)>,
     terms: Arc<Terms>,
 }
@@ -76,7 +80,11 @@ struct Round {
     guests: Vec<Guest>,
     began: Mark,
     way: Way,
-    awaited: usize,
+    began_at: Time,
+    asked: u32,
+    awaited: u32,
+    /// The questions for the groups that have not been asked.
+    spared: Vec<IndexAsk>,
     tally: Tally,
 }
 
@@ -100,7 +108,7 @@ impl Rounds {
     }
 
     pub fn want_refresh(&mut self, env: &Env) {
-        self.wants_refresh |= self.is_due(REFRESH_EVERY, env);
+        self.wants_refresh |= self.is_due(refresh_period(env), env);
     }
 
     pub fn keep_watermark(&mut self, env: &Env) {
@@ -133,7 +141,7 @@ impl Rounds {
 
     /// A guest that names no parcel wants only the watermark, and is given it at once if a round has just begun.
     pub fn host(&mut self, guest: Guest, env: &mut Env) {
-        if guest.ask.parcels.is_empty() && !self.is_due(REFRESH_EVERY, env) {
+        if guest.ask.parcels.is_empty() && !self.is_due(refresh_period(env), env) {
             let (build, terms) = (env.roster.parcel_index(), guest.ask.known_terms);
             self.answer(guest, &Findings { build, terms, ..Findings::default() }, &[], env);
         } else if self.guests.len() < MAX_GUESTS {
@@ -160,7 +168,7 @@ impl Rounds {
         let has_host = !self.goes_alone
             && self.guests.is_empty()
             && matches!(env.leader_of(env.roster.home()), Target::Leader(host) if host != env.me);
-        let due_at = self.asked_at.map(|asked_at| asked_at + PACE_A_GROUP * env.roster.groups.len() as u32);
+        let due_at = self.asked_at.map(|asked_at| asked_at + self.pace);
         if let Some(due_at) = due_at.filter(|&due_at| !has_host && env.now < due_at) {
             return env.wake_at(due_at);
         }
@@ -195,27 +203,37 @@ impl Rounds {
     ) {
         self.last.0 += 1;
         let (began, tally) = (Mark::now(env), Tally::new(env.roster.parcel_index()));
-        self.under_way.insert(self.last, Round { lookups, guests, began, way, awaited: asks.len(), tally });
-        self.wanted
-            .extend(asks.into_iter().map(|ask| (Owner::Backlog(self.last), ask.into(), Seen::default())));
+        let has_no_keys = |ask: &IndexAsk| ask.group().is_some_and(|group| self.keyless.contains(&group));
+        let may_spare = matches!(way, Way::Shared) && !asks.iter().all(has_no_keys);
+        let (spared, asks) = asks.into_iter().partition(|ask| may_spare && has_no_keys(ask));
+        let mut round =
+            Round { lookups, guests, began, began_at: env.now, way, asked: 0, awaited: 0, spared, tally };
+        round.ask(self.last, asks, &mut self.wanted);
+        self.under_way.insert(self.last, round);
     }
 
     /// Takes the outcome of one search. If that ends its round, the lookups become `ready`.
     pub fn handle_outcome(
         &mut self,
-        id: PassId,
+        (id, group): (PassId, Option<GroupId>),
         outcome: Outcome,
         receipt: Option<Receipt>,
         ready: &mut VecDeque<Box<Lookup>>,
         env: &mut Env,
     ) {
+        let way = self.under_way.get(&id).map(|round| &round.way);
+        let heard: Option<Backlogs> = match way {
+            Some(Way::Single) => decode(&outcome).map(widen),
+            Some(Way::Hosted(_)) => None,
+            // A round ends without the groups that have no keys, so most of their answers are late.
+            Some(Way::Shared) | None => group.and_then(|_| decode(&outcome)),
+        };
+        if let Some((heard, group)) = heard.as_ref().zip(group) {
+            let has_keys = heard.backlog.coverage != 0;
+            _ = if has_keys { self.keyless.remove(&group) } else { self.keyless.insert(group) };
+        }
         let Some(round) = self.under_way.get_mut(&id) else { return };
         round.awaited -= 1;
-        let heard = match round.way {
-            Way::Single => decode(&outcome).map(widen),
-            Way::Shared => decode(&outcome),
-            Way::Hosted(_) => None,
-        };
         match heard {
             Some(backlogs) => round.tally.hear(backlogs, receipt),
             None => round.tally.note_silence(reason_of(&outcome)),
@@ -224,8 +242,15 @@ impl Rounds {
             return;
         }
         env.wake_at(env.now);
-        let Round { mut lookups, guests, began, way, tally, .. } =
+        if !round.tally.is_complete() && !round.spared.is_empty() {
+            let spared = std::mem::take(&mut round.spared);
+            return round.ask(id, spared, &mut self.wanted);
+        }
+        let Round { mut lookups, guests, began, began_at, way, asked, tally, .. } =
             self.under_way.remove(&id).expect("it was just seen");
+        if let Way::Shared = way {
+            self.pace = (2 * (env.now - began_at)).clamp(PACE_A_GROUP.0 * asked, PACE_A_GROUP.1 * asked);
+        }
         let findings = if let Way::Hosted(_) = way { decode(&outcome) } else { Some(tally.end()) };
         let Some(mut findings) = findings else {
             (self.goes_alone, self.wants_refresh) = (true, true);
@@ -258,6 +283,19 @@ impl Rounds {
         let outcome = Outcome::Admin(codec::encode(&share).into());
         env.answer_search(guest.machine, guest.ticket, Answer::Done { outcome, found: None });
     }
+}
+
+impl Round {
+    fn ask(&mut self, id: PassId, asks: Vec<IndexAsk>, wanted: &mut Vec<(Owner, Ask, Seen)>) {
+        (self.asked, self.awaited) = (self.asked + asks.len() as u32, asks.len() as u32);
+        wanted.extend(
+            asks.into_iter().map(|ask| (Owner::Backlog(id, ask.group()), ask.into(), Seen::default())),
+        );
+    }
+}
+
+fn refresh_period(env: &Env) -> Duration {
+    REFRESH_EVERY.0.max(REFRESH_EVERY.1 * env.roster.groups.len() as u32)
 }
 
 /// Returns the groups that may have keys.

@@ -32,8 +32,6 @@ use crate::{Format, Time};
 
 /// New records gather for this long. A lookup does not wait for that.
 const GATHER: Duration = Duration::from_millis(200);
-/// Or until there are so many, if the outbox keeps up. Requests would wait for all that is sorted, or stored, at one time.
-const GATHERED_ENOUGH: u64 = 256;
 /// A round has at most about so many new records. No round begins while so many entries wait, which take some 4 MB.
 const MAX_WAITING: usize = 32_768;
 /// Debts are paid only while fewer wait, and by at most so many entries and pages a tick.
@@ -99,26 +97,13 @@ impl Indexer {
     }
 
     #[inline]
-    pub fn poll(&mut self, tail: &Tail, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
+    pub fn poll(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
         if self.build.is_on() && self.build == state.ledger.ext.indexed.build {
-            self.poll_while_on(tail, state, proposals, env);
+            self.poll_while_on(state, proposals, env);
         }
     }
 
-    fn poll_while_on(
-        &mut self,
-        tail: &Tail,
-        state: &mut GroupState,
-        proposals: &mut Proposals,
-        env: &mut Env,
-    ) {
-        let gathered = state.ledger.last_revision().0.saturating_sub(self.sent_to.0);
-        let may_send =
-            self.sent_to >= tail.first() && self.outbox.has_leisure() && !env.storage.log.room.is_low();
-        if gathered >= GATHERED_ENOUGH && may_send {
-            self.gather_until = env.now;
-            self.send_new(tail, state, env);
-        }
+    fn poll_while_on(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
         if let Some(sorter) = &mut self.sorter {
             match sorter.poll(&mut self.outbox, state, env) {
                 Ending::GoesOn => {}

@@ -18,8 +18,7 @@ use crate::roster::IndexBuild;
 
 /// Each may be for another leaf, so that storing them takes most of a millisecond.
 const ENTRIES_A_QUERY: usize = 256;
-/// So many queries may always be in flight, and up to so many while they have no more entries than the former could.
-const QUERIES_IN_FLIGHT: (usize, usize) = (16, 128);
+const QUERIES_IN_FLIGHT: usize = 16;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -32,7 +31,6 @@ pub struct Outbox {
     /// Their last query stored none of them, so they wait for a tick.
     refused: Vec<Batch>,
     entries: usize,
-    entries_in_flight: usize,
 }
 
 /// The entries of one query.
@@ -52,11 +50,6 @@ impl Outbox {
     /// Returns how much waits. A round that has no entries counts too.
     pub fn len(&self) -> usize {
         self.entries + self.rounds.len()
-    }
-
-    /// Whether it keeps up so easily that nothing is gained by gathering more entries for each query.
-    pub fn has_leisure(&self) -> bool {
-        self.ready.is_empty() && self.refused.is_empty() && 2 * self.in_flight.len() <= QUERIES_IN_FLIGHT.0
     }
 
     /// Adds a round, and the command that will say that it is done.
@@ -84,14 +77,9 @@ impl Outbox {
         self.ready.extend(self.refused.drain(..));
     }
 
-    fn has_room(&self) -> bool {
-        let (always, most) = QUERIES_IN_FLIGHT;
-        self.in_flight.len() < if self.entries_in_flight < always * ENTRIES_A_QUERY { most } else { always }
-    }
-
     /// Sends what it may, and proposes the commands of the rounds that are done.
     pub fn poll(&mut self, group: GroupId, build: IndexBuild, proposals: &mut Proposals, env: &mut Env) {
-        while self.has_room()
+        while self.in_flight.len() < QUERIES_IN_FLIGHT
             && let Some(batch) = self.ready.pop_front()
         {
             let ask = match env.format() >= Format::V10 {
@@ -100,7 +88,6 @@ impl Outbox {
             };
             let id = InternalQueryId(env.rng.u64(..));
             env.errands.push(InternalQuery { group, id, ask: ask.into() });
-            self.entries_in_flight += batch.len;
             self.in_flight.insert(id, batch);
         }
         while let Some((0, _)) = self.rounds.front()
@@ -119,15 +106,12 @@ impl Outbox {
         let stored = len - rest.len();
         self.rounds[(round - self.first_round) as usize].0 -= stored;
         self.entries -= stored;
-        self.entries_in_flight -= len;
         if stored == 0 {
             // A query goes by its first entry, whose group may be down while those of the others are not.
             rest.rotate_left(len / 2);
             self.refused.push(Batch::of(round, &rest));
         } else if !rest.is_empty() {
-            // If the rest are for many groups, one query should not visit them all in turn.
-            let part = if rest.len() > 8 * stored { rest.len().div_ceil(2) } else { rest.len() };
-            rest.chunks(part).for_each(|entries| self.ready.push_front(Batch::of(round, entries)));
+            self.ready.push_front(Batch::of(round, &rest));
         }
     }
 }
