@@ -31,7 +31,7 @@ Simulator tests cover the first two (`a_partition_that_divides_no_group_is_repor
 
 | Test | Why it was wrong | Why nothing is lost |
 |---|---|---|
-| `456-restoring-computers-clock.py` sets a lone wrong clock right after a refusal, where it only started a third machine. `456-clocks-of-a-running-cluster.py recovery` gives `--trust-clock` | They demanded that wrong clocks be outvoted or ignored, which [overrules a true one too](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | The faults and the demand on revisions are the same, and a refused restore must still write nothing. Nobody else has checked this change yet |
+| `456-restoring-computers-clock.py` sets a lone wrong clock right after a refusal, where it only started a third machine. `456-clocks-of-a-running-cluster.py recovery` gives `--trust-clock` | They demanded that wrong clocks be outvoted or ignored, which [overrules a true one too](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | The faults and the demand on revisions are the same, and a refused restore must still write nothing. [Checked](#a-reading-of-the-changes-from-62ea5b78-to-59a1296c) |
 | `revisions-rise-across-a-move` also moves the leaf back | The receiver's leap hid the planted bug `ForgetRevisionsOnMove` | It only gained steps, and one of the two ways must lead to the lower counter |
 | An outage judges a majority by the voters, not the roster | A listed newcomer may have no vote | It cuts both ways: a range judged dead must be refused, and one judged healthy must serve |
 | A leaver counts as a member when disks are injured | It still votes, so that was two forgetful disks in one group | One seed in eight loses more disks than is promised, and its history is still checked |
@@ -1143,3 +1143,27 @@ The seeds' probes leave out a leaf that begins among the keys that format 10 res
 `debts_of_the_same_keys_are_paid_in_one_pass` allowed twice the writes of a whole build. A build now sorts its entries, and sends those 12,000 in 10 writes, while other debts still take 256 to a write. The test now allows twice the 47 writes that one such pass needs at the least, which is no more than a build took before.
 
 `the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass` demanded at least 30,000 entries just after a range delete had cut a leaf unread, whose parts are then estimated. With the leaves that a sorted build makes, the estimate was 29,997. It now demands the exact number before the delete, and again a second after it.
+
+## A reading of the changes from `62ea5b78` to `59a1296c`
+
+Somebody who wrote none of them read the lines that tests, judges and simulators lost or changed. Nothing was run.
+
+### Weaker at `59a1296c`
+
+| What was lost | The smallest repair |
+|---|---|
+| `Plan::draw_basic` keeps the new fault `GreyLink`, so about a third of the seeds that once failed no longer get the faults with which they did. Two new ailments also change which one a seed picks. Neither was listed | Subtract `GreyLink` there, as `MIX_UPS` is, and draw the new ailments with a generator of their own |
+| The seeds draw a `tail_bytes` of 1,000 or 5,000 to cause copies, but leave `tails_for_absentee` at 16. An absence must be up to 16 times as long to cause one. This was not listed | Draw 1 or 16 with a generator of its own, and take 1 in the basic plan |
+| The two scripts `rule11-unfinished-copy-after-…`, `stash-keeps-records-of-the-former-index` and the test of bug 524 run only in format 9. In format 10 the records of tables lie beyond the index, and meet the same faults | Twins in format 10, with a table's key in place of the reserved one |
+| No test demands any more that `set parcel-index on` is refused while a user has a reserved key, or that the command `changes` prints such a key once the index is off. Format 9 still needs both | Put the lines that `parcels.rs` lost into a test of format 9 |
+| Half of the parcel lookups in the seeds and the torture test now allow staleness, so half as many are judged as current. This was not listed | Make the stale lookups in addition to the others |
+
+### As strict
+
+- Both cases of bug 456 make the same demand on revisions. They no longer demand that a command succeeds beside a wrong clock, which is a deliberate change of behaviour, and `456-one-true-clock.py` tests its reason.
+- The other entries since `62ea5b78` hold: the holds, the feed's deletes, bugs 543 and 544, the bare majority, the debts, the sweep and `revisions-rise-across-a-move`.
+- These changes were not listed, and lose nothing. The simulated operator's clock is slow when every machine's is. A simulated power cut may leave the watermark ahead. The disk's seeds move to format 10 after 40 submissions. Eight background reads hang where two did. The browser's test expects a new caption. The cases of bugs 506 and 514 now must pass, with the same limits.
+- The script and the disk test of bug 315 are unchanged. The latter runs below format 10, and the disk's `copies.rs` makes the same demand of the parallel syncs.
+- Format 9's fixtures and the brief's promises are unchanged. D131 gained an exception for `--max-staleness`, and D105 is stricter.
+- No planted bug was dropped. `LastDepotGrantsTables` is new, and a unit test catches it in place of a script.
+- Each new test in Rust or pytest has an assertion, itself or in a function that it calls. The only new `#[ignore]` marks a measurement in `patches/longer-stays.patch`, which is not compiled.
