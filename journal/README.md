@@ -175,6 +175,8 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
 | [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |
+| [entries-count-as-load](patches/entries-count-as-load.patch) | Counting each new entry of the parcel index as load, and not each leaf | sorted-index-build |
+| [small-index-batches](patches/small-index-batches.patch) | Sending new entries 256 at a time, and to many groups at once | sorted-index-build |
 | [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
 | [inline-excerpts](patches/inline-excerpts.patch) | Reading the system's cache on the protocol thread | cold-reads |
 | [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |

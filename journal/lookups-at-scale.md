@@ -20,11 +20,11 @@ The floor is one read of the entries and one of each record. A complete answer a
 
 ## The design
 
-- **The host** is the machine that leads the roster's group. It has no state that matters, so a machine that cannot reach it makes the round itself. Rounds begin 50 µs apart for each group, which is 30 ms on 300 machines. That bounds their cost, and adds up to as much to a lookup there.
+- **The host** is the machine that leads the roster's group. It has no state that matters, so a machine that cannot reach it makes the round itself. Rounds begin 50 µs apart for each group, which is 30 ms on 300 machines, and further if they are slow. That bounds their cost, and adds up to as much to a lookup there. Groups that had no keys are asked only if the others do not tile the key space.
 - **Receipts.** A group can go back only by an election. So an answer has a digest of the terms in which the groups answered, and a caller that names it gets only the receipts of the groups that were read.
 - **Later pages** carry a *proof*: the build, and the parcel's later scans that lacked entries in the first round. It is a field of its own and not a part of the cursor, since a caller may keep a cursor for hours and expect a current answer.
 - **Many parcels** need no operation of their own. The client keeps 1,024 lookups under way, and the rounds do the batching. So proxies and roles needed no change.
-- **A stale lookup** goes by the *watermark*. In each round a group says how long ago it last had all its entries, and the round takes the longest. That is a fact about the past, so no later failure can make it false. It only grows old.
+- **A stale lookup** goes by the *watermark*. In each round a group says how long ago it last had all its entries, and the round takes the longest. Stale lookups have it renewed every 250 ms, or every 2.4 s on 300 machines. That is a fact about the past, so no later failure can make it false. It only grows old.
 
 ## Why the staleness is true
 
@@ -37,6 +37,29 @@ The floor is one read of the entries and one of each record. A complete answer a
 | Lost entries | They begin another build, and a watermark is for one build |
 
 It does assume that not all the machines' clocks run slow by more than 0.1%.
+
+## What it costs
+
+`tools/measure-index lookups`, once each, on a 32-core EPYC whose other cores ran other benchmarks. Eight callers had up to 1,024 lookups under way each, and every answer was checked. The 3 nodes had three cores, and the 300 had sixteen. Times are all that the nodes used, with nothing taken off for idling.
+
+| Scans of a parcel | Nodes | Groups with records | Complete, a second | µs each | Stale, a second | µs each |
+|---|---|---|---|---|---|---|
+| 1 | 3 | 2 | 98,400 | 23 | 82,800 | 26 |
+| 1 | 300 | 14 | 31,200 | 389 | 40,700 | 379 |
+| 5 | 3 | 6 | 24,100 | 84 | 26,500 | 75 |
+| 5 | 300 | 105 | 20,600 | 581 | 29,900 | 380 |
+
+So 300 nodes cost 17 and 7 times as much as 3, where it was 110, and **the aim of 3 is not met.** Nor is a stale lookup's cost the same at any size. The greatest staleness that was stated was 5.4 s.
+
+Before rounds were paced by their duration and spared groups without keys, the 300 took 680 and 1,503 µs for a complete lookup, on nine cores and with four callers. We did not measure those changes apart. With 100 callers on three cores that version's run failed, and we did not keep the reason.
+
+The rounds are no longer the cost, since a stale lookup hardly needs them and costs as much. On four crowded cores the five busiest of the 300 nodes used 34 µs for each stale lookup, and the other 295 used the rest.
+
+## What is left
+
+- Find what keeps the other machines busy. We suspect that a burst of questions outlasts the 50 ms of a ping on a crowded computer, and that the search for leaders then ends everybody's quiescence. Separate machines would not have that cost, and were not tried.
+- Each record is a search of its own, at about 13 µs. One question for each group, with all the keys that a poll has for it, should cost a third of that.
+- A stale lookup could read records from any replica, with no round of ReadIndex.
 
 ## How it is checked
 

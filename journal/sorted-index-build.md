@@ -29,7 +29,29 @@ The floor is to read each record once, and to write each leaf of the index once.
 
 `tools/measure-index build --records 100000000 --cache-mb 256`, once, with three nodes on nine cores of a 32-core EPYC and a real disk. The other cores ran other benchmarks. It was before leaves were cut ahead.
 The build took **167 s** and 806 s of processor time, beside the standard workload at 5,000 a second. No request failed, but their p99 was 115 to 160 ms while entries were sent.
+With leaves cut ahead, 12 million records took 21 s and 84 s of processor time, on four cores with a cache of 32 MiB. That is 7.0 µs a record against 8.1, at another size, so the gain of cutting is not shown by itself.
+
+With 100 million records indexed, a scan from the end and a count with no upper bound took 12 and 11 ms, as they did without the index. `status` took 0.22 s against 0.01 in all three runs, just after the load had ended. That is one pause between two of its censuses, and we did not find why it looked twice.
 
 ## What entries cost inserts
 
-This is not solved. `tools/measure-index inserts --nodes 6 --rate 150000`, on six cores of that computer with files in memory, gave a p99 of 6 to 10 ms without the index. With it, `49cb1986` and this version both fell behind.
+The aim was a p99 within twice that without the index, at 150,000 inserts a second. **It is not met.** These are single runs of `tools/measure-index inserts --nodes 6 --rate 150000`, on six cores of that computer with files in memory. Without the index those cores were nearly full, and the p99 was 6 to 16 ms.
+
+| With the index | Served a second | p99, ms | Failed |
+|---|---|---|---|
+| `49cb1986` | 145,000; 139,000; 138,000 | 864; timeouts; 1,028 | 0; 30,044; 0 |
+| New entries [256 at a time](patches/small-index-batches.patch) | 136,000; 127,000 | Timeouts | 71,388; 77,689 |
+| As it is, gathered for 200 ms | 132,000 | Timeouts | 178,882 |
+| 512 entries in flight, gathered for 600 ms, and at most 64 leaves saved in a poll | 150,000 | 102 | 0 |
+| 512 in flight, gathered up to 4,096, and 16,384 leaves left unsaved | 150,000 | 840 | 0 |
+
+We guessed that the tail was the burst of entries every 200 ms, and smaller batches only made it worse. The last two rows spare the inserts by letting the index fall 11 s behind, and a window of 512 would starve an index that lies in many groups.
+
+The cost is in the index's leaves. With over 2,048 unsaved, a group saves a leaf again after nearly every entry, with all that it has taken since it was last written whole. The store's thread was 31% of the nodes' time, and searching and copying leaves another 20%.
+
+**The next design** keeps new entries out of the leaves. A group of the index would add them to one sorted table in memory, which a checkpoint saves as one run and a lookup reads beside the leaves. Runs would be merged into the leaves in order, as a build is. A handoff must then take its share of the runs along.
+
+## What is left
+
+- A build's entries all go to one group at a time, so it does not get faster with more machines. Its range should be scattered by a sample of the runs.
+- A scan that is purged during a build may have its entry in a run, which is then stored after the purge. No lookup shows it.
