@@ -17,8 +17,18 @@ use crate::output::{self, Reader};
 /// No line is longer, and Linux lets any user make a pipe this large.
 const LONGEST_LINE: usize = 1 << 20;
 const PIECE_BYTES: usize = 16 << 10;
-const BEGINNINGS: [&[u8]; 6] =
-    [b"put\t", b"replace\t", br#"{"depot":"#, br#"{"key"#, br#"{"series":"#, br#"{"replace":"#];
+const BEGINNINGS: [&[u8]; 10] = [
+    b"put\t",
+    b"replace\t",
+    br#"{"depot":"#,
+    br#"{"key"#,
+    br#"{"series":"#,
+    br#"{"replace":"#,
+    b"delete\t",
+    br#"{"delete":"#,
+    b"complete\t",
+    br#"{"complete_to":"#,
+];
 
 /// The output, if it is a file to which this run appends. Other runs may append to it too.
 pub struct SharedFile {
