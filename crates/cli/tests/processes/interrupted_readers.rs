@@ -8,6 +8,9 @@ use rightlink_client::{Until, Update};
 
 use crate::support::*;
 
+/// A reader that goes on from a first cursor empties every range, and last the one after the default table.
+const LAST_LINES: &str = concat!("put\tb\tv\nreplace\t", r"\xff\xff\xff\xff\xff\xff\xff\xff", "\t\n");
+
 fn arguments(cluster: &Cluster) -> Vec<String> {
     let address = format!("{}@{}", cluster.id(), cluster.local.address(0));
     let cursor = cluster.dir().join("cursor").display().to_string();
@@ -46,7 +49,7 @@ fn lines_that_were_left_in_a_pipe_are_printed_again() {
     drop(feed.stdout.take());
     feed.wait().unwrap();
     let again = || rightlink(&arguments(&cluster).join(" ")).succeeds();
-    assert!(again().ends_with("put\tb\tv\n"));
+    assert!(again().ends_with(LAST_LINES));
     assert_eq!(again(), "");
 }
 
@@ -72,7 +75,7 @@ fn lines_that_were_left_in_a_socket_are_printed_again() {
         assert!(feed.wait().unwrap().success());
         lines
     };
-    assert!(again().ends_with("put\tb\tv\n"));
+    assert!(again().ends_with(LAST_LINES));
     assert_eq!(again(), "");
 }
 
