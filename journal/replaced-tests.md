@@ -1158,6 +1158,10 @@ Somebody who wrote none of them read the lines that tests, judges and simulators
 | No test demands any more that `set parcel-index on` is refused while a user has a reserved key, or that the command `changes` prints such a key once the index is off. Format 9 still needs both | Put the lines that `parcels.rs` lost into a test of format 9 |
 | Half of the parcel lookups in the seeds and the torture test now allow staleness, so half as many are judged as current. This was not listed | Make the stale lookups in addition to the others |
 
+The first two have been repaired in that way. The last three have not.
+
+Two tests in `interrupted_readers.rs` demanded that a resumed first feed ends with its last `put`. In format 10 the default table's page ends before the reserved keys, so a `replace` of those follows, and they now demand exactly those two lines. No second reader has checked that.
+
 ### As strict
 
 - Both cases of bug 456 make the same demand on revisions. They no longer demand that a command succeeds beside a wrong clock, which is a deliberate change of behaviour, and `456-one-true-clock.py` tests its reason.

@@ -28,7 +28,7 @@ enum Ailment {
     AllFull,
 }
 
-const AILMENTS: [Ailment; 15] = [
+const AILMENTS: [Ailment; 13] = [
     Ailment::Dead(Crash::Kill),
     Ailment::Dead(Crash::PowerCut),
     Ailment::Paused,
@@ -38,8 +38,6 @@ const AILMENTS: [Ailment; 15] = [
     Ailment::Disk(DiskHealth::Full),
     Ailment::Deaf,
     Ailment::Mute,
-    Ailment::Lossy,
-    Ailment::ThinLink,
     Ailment::Bridged,
     Ailment::Bridged,
     Ailment::NeverReturns,
@@ -52,6 +50,12 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     workload.run_for(Duration::from_millis(200), world)?;
     let busy = rng.choice(leaves(world)?).and_then(|leaf| world.leader_of(leaf.group));
     let (victim, ailment) = (busy.unwrap_or(pick(&world.machines(), rng)), pick(&AILMENTS, rng));
+    // These have a generator of their own, so that the other seeds keep their ailments.
+    let ailment = match Rng::with_seed(world.setup().seed.rotate_left(16)).u8(..15) {
+        0 => Ailment::Lossy,
+        1 => Ailment::ThinLink,
+        _ => ailment,
+    };
     world.remark(format_args!("{victim} ails: {ailment:?}"));
     afflict(victim, ailment, world, rng)?;
     workload.run_for(GRACE, world)?;

@@ -89,8 +89,13 @@ impl Plan {
     /// only this gives the older of the seeds that once failed the plans with which they did.
     pub fn draw_basic(rng: &mut Rng) -> Plan {
         let plan = Plan::draw_with_sizes(rng, |_, _| Sizes::default());
-        let limits = Limits { unsealed_nodes: Limits::default().unsealed_nodes, ..plan.setup.limits };
-        Plan { mischief: plan.mischief - MIX_UPS, setup: Setup { costs: None, limits, ..plan.setup }, ..plan }
+        let unsealed_nodes = Limits::default().unsealed_nodes;
+        let limits = Limits { unsealed_nodes, tails_for_absentee: 1, ..plan.setup.limits };
+        Plan {
+            mischief: plan.mischief - MIX_UPS - Mischief::GreyLink,
+            setup: Setup { costs: None, limits, ..plan.setup },
+            ..plan
+        }
     }
 
     fn draw_with_sizes(rng: &mut Rng, draw_sizes: fn(&mut Limits, &mut Rng) -> Sizes) -> Plan {
@@ -118,6 +123,10 @@ impl Plan {
         setup.limits.electors_polled_by_each *= own_rng.usize(..2);
         if own_rng.u8(..3) == 0 {
             draw_segments(&mut setup.limits, &mut own_rng);
+        }
+        // A short log makes a member that returns need a copy.
+        if own_rng.bool() {
+            setup.limits.tails_for_absentee = 1;
         }
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
