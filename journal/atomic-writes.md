@@ -47,9 +47,23 @@ Both also read the accounts at snapshots, a few at a time, and the checker adds 
 ## Speed
 
 `crates/client/examples/transfers.rs` moves parcels within one partition. Each write has a delete, a put and a check, all with conditions.
+These are six runs of 4 s each, on three nodes of one quiet computer with 32 cores, in the `release` profile. Every parcel's place was checked afterwards.
+
+| Parcels | Writes under way | Writes a second | Median | p99 |
+|---|---|---|---|---|
+| 10,000 | 64 | 14,000 to 17,800 | 3.2 to 4.0 ms | 6 to 12 ms |
+| 10,000 | 512 | 22,500 to 34,400 | 10 to 13 ms | 70 to 270 ms |
+| 10,000 | 2,048 | 32,700 to 47,900 | 32 to 45 ms | 300 to 920 ms |
+| 1,000,000 | 2,048 | 32,700 to 45,800 | 37 to 55 ms | 130 to 180 ms |
+
+**The aim was 50,000, and no run reached it.** On a crowded computer we had measured half of that, and wrongly put the whole difference down to the crowding.
+A profile there gave the leader 35 µs for a write, and a follower 19 µs. Of the leader's time, 37% was searching and copying records, 21% was ordered maps and their keys, and 9% was allocation. The maps are the notes of deletes, and the keys of unapplied writes.
+
+On that crowded computer, one write of three keys took 2 ms from Python and 3.5 ms over gRPC, which was no longer than a put. One of 1,000 keys and 500 KB took 18 and 35 ms.
 
 ## What is left
 
+- The rate. The next steps are to append the notes of single deletes to a list that is sorted only when a reader or a checkpoint needs it, and to keep the unapplied single keys in a hash table. The long tails have not been explained.
 - A partition of over 2 MiB is not balanced, except with its whole group. Two hot ones in one group share a core.
 - A partition's keys are removed one by one when a range is deleted, when they expire, and when a damaged leaf is given up. `restore --merge` likewise fills single keys.
 - A write that only deletes is refused like a put when its group's disks are full.

@@ -44,4 +44,5 @@ The time grows with the holes in `pages`, since one or two sectors are read for 
 
 - The key stays in the audit trail and in the note of its delete, and may be a fence.
 - A range's entries in the parcel index could be found only by reading all of that, so such a purge is refused.
+- No test fails if shared pages are not taken for suspect, since in 100 seeds the compactor had always removed them in time.
 - Remains of groups that were given up, and files that were set aside, are listed and not purged.
