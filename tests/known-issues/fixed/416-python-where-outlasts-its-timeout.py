@@ -27,6 +27,14 @@ with Cluster(14610, 7, "--leaf-records=16") as cluster:
     cluster.cli("import", input="".join(f"30,{TIME + n},cage,v\n" for n in range(SCANS)))
     cluster.run("set", "parcel-index", "on")
     needed = [home("--hex", "ff" * 8 + "04" + b"cage".hex()), home(f"30/{TIME}"), home(f"30/{TIME + SCANS}")]
+    # An import this small may stay in one group, so one leaf is offered to groups that can die without those.
+    groups = json.loads(cluster.run("status", "--json"))["group_details"]
+    apart = [group for group in groups if all(len(members.intersection(group["replicas"])) < 2 for members in needed)]
+    for group in apart * 3:
+        cluster.cli("move", f"10/{TIME + 5000}/p", f"--to={group['group']}")
+        time.sleep(0.5)
+        if home(f"10/{TIME + 5000}") == frozenset(group["replicas"]):
+            break
     pairs = (set(pair) for depot in range(1, 21) for pair in itertools.combinations(home(f"{depot}/{TIME + 5000}"), 2))
     down = next((pair for pair in pairs if not any(pair <= members for members in needed)), None)
     if not down:
