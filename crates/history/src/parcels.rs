@@ -19,12 +19,12 @@ pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op
     let parcel = format!("{}-{}", generation.saturating_sub(rng.u64(..8).saturating_sub(4)), rng.u8(..2));
     let time = FIRST_TIME + rng.u64(..12) * 1_000_000;
     let key = [&rng.u32(DEPOTS).to_be_bytes()[..], &time.to_be_bytes(), parcel.as_bytes()].concat().into();
-    match rng.u8(..10) {
-        kind @ 0..4 => {
-            let max_staleness = Duration::from_millis([0, 0, 300, 60_000][usize::from(kind)]);
+    match rng.u8(..12) {
+        kind @ 0..6 => {
+            let max_staleness = Duration::from_millis([0, 0, 0, 0, 300, 60_000][usize::from(kind)]);
             Op::Where(Box::new(Where { parcel: parcel.into(), max_staleness, ..Where::default() }))
         }
-        4 => Op::Write { id: None, write: Write::Delete { key } },
+        6 => Op::Write { id: None, write: Write::Delete { key } },
         _ => Op::Write { id: None, write: Write::Put { key, value } },
     }
 }
