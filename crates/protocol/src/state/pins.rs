@@ -90,6 +90,15 @@ impl Pins {
         self.held.insert(place, Held { pin, leapt_from });
     }
 
+    /// Notes that the group has gained a leaf which another has changed, last at the revision `changed`.
+    pub fn note_leaf(&mut self, changed: Revision, is_readable_at: impl Fn(Revision) -> bool) {
+        for Held { pin, leapt_from } in &mut self.held {
+            let revision = pin.snapshot.revision;
+            *leapt_from =
+                leapt_from.filter(|_| is_readable_at(revision)).map(|from| from.max(changed.min(revision)));
+        }
+    }
+
     /// Whether the group has the pin, and has changed no record before it came that its snapshot needs.
     pub fn was_in_time(&self, id: SnapshotId) -> bool {
         self.held.iter().any(|held| held.pin.snapshot.id == id && held.leapt_from.is_some())

@@ -1,7 +1,7 @@
 //! A group's part in opening, keeping and releasing snapshots. A machine leads [the rounds](crate::machine::snapshots).
 
-use rightlink_tree::{Fences, Level};
-use rightlink_wire::{FailureKind, Outcome, SnapshotId, Stamp};
+use rightlink_tree::{Fact, Fences, Level};
+use rightlink_wire::{FailureKind, Outcome, SnapshotId, Stamp, index_keys};
 use serde::{Deserialize, Serialize};
 
 use crate::base::coverage::Coverage;
@@ -64,6 +64,22 @@ pub fn add(pin: Pin, ledger: &mut GroupMeta) {
     ledger.ext.pins.add(pin, counter);
     if !planted!(PinLeavesCounter) {
         ledger.ext.advance_revisions(revision);
+    }
+}
+
+/// Makes the pins late that the leaves of this run have missed. Their giver may have passed a snapshot's revision with no pin, and
+/// is not waited for once it has none of the keys.
+pub fn note_arrival(run: &Fact, GroupState { nodes, ledger, .. }: &mut GroupState) {
+    if run.level != Level::LEAF || ledger.ext.pins.latest().is_none() {
+        return;
+    }
+    for leaf in
+        nodes.overlapping(Level::LEAF, &run.fences).filter(|leaf| !index_keys().encloses(leaf.fences()))
+    {
+        ledger
+            .ext
+            .pins
+            .note_leaf(leaf.last_change(), |revision| leaf.keys_readable_at(revision).next().is_some());
     }
 }
 

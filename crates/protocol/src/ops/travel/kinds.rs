@@ -67,8 +67,9 @@ impl Travelling for Snapshots {
         passed.into_iter().for_each(|pin| pins::add(pin, ledger));
     }
 
-    fn follow(event: Event<'_>, _: &mut GroupState) {
+    fn follow(event: Event<'_>, state: &mut GroupState) {
         match event {
+            Arrived(arrival) if !arrival.is_taken_back => pins::note_arrival(arrival.run, state),
             // A recovery begins another epoch, and a leaf that is given up has no past.
             Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
             // A pin goes when its time is up.
