@@ -1158,7 +1158,9 @@ Somebody who wrote none of them read the lines that tests, judges and simulators
 | No test demands any more that `set parcel-index on` is refused while a user has a reserved key, or that the command `changes` prints such a key once the index is off. Format 9 still needs both | Put the lines that `parcels.rs` lost into a test of format 9 |
 | Half of the parcel lookups in the seeds and the torture test now allow staleness, so half as many are judged as current. This was not listed | Make the stale lookups in addition to the others |
 
-The first two have been repaired in that way. The last three have not.
+The first two and the last have been repaired in that way, and the third and fourth have not. With half as many current lookups, no seed caught `LookupJoinsBegunRound`. Seed 38 now does, and seed 50 catches `WatermarkIgnoresSilence`, of the 60 that are tried. That margin is thin, but scripts catch both every time.
+
+The case of bug 416 now moves one leaf apart before its fault, since the index's new placement left it no range to stop.
 
 Two tests in `interrupted_readers.rs` demanded that a resumed first feed ends with its last `put`. In format 10 the default table's page ends before the reserved keys, so a `replace` of those follows, and they now demand exactly those two lines. No second reader has checked that.
 

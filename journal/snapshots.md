@@ -43,6 +43,7 @@ The revision is a multiple of 2^20, so that openings at the same time mostly agr
 - **A merge of a leaf that had dropped its past with one that had not** would have vouched for both. Vouchers now name their keys.
 - **A table that was dropped and made again seemed to have been empty,** and `rewind --revert-writes` would have emptied it. A review found that. A pin now has the number of the last table.
 - A new leader moves its counter on by 2^25, so an election between the rounds makes them begin again.
+- **A snapshot was given, and at once refused some keys as too old.** Seed 1000172 showed it. A leaf that had changed beyond the revision with no pin reached a group whose own pin was in time, and the giver was not waited for, since it no longer had the keys. A leaf that arrives unreadable now makes that pin late. With only that change, the seed's trace is the same until the opening, which then begins again. Other changes have since moved that seed, so the case still needs a script.
 - The leaves of the parcel index are mostly cold when they are written, so each would have been kept whole. They now keep nothing.
 
 The simulator catches 15 planted bugs of snapshots, from a cold write that keeps nothing to an opening that hears only one group.
