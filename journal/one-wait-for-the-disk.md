@@ -31,20 +31,21 @@ The slots are now written directly, as the log is.
 
 ## What it gained
 
-One build had a switch for the copy. **The gain is clear only on a slow disk,** and each figure is one run.
+One build had a switch for the copy. **The gain is large only on a slow disk,** and each figure is one run.
 
 | Load | In turn | At once |
 |---|---|---|
-| An idle client's median insert on an idle EPYC, ms. `49cb1986` took 1.33 | 1.39 | 1.33 |
+| An idle client's median insert on two idle EPYCs, ms. `49cb1986` took 1.33; 1.53, 1.46 | 1.39; 1.81, 1.49 | 1.33; 1.42, 1.29 |
 | The same on a Xeon whose disk and cores others kept busy, in four pairs | 4.6, 389, 2.9, 3.3 | 0.92, 1.2, 1.6, 1.1 |
 | 60,000/s there: how much longer an insert took than a lookup, ms | 2.7, 4.1, 1.5 | 1.4, 1.2, 1.2 |
 | The same: CPU, µs | 16, 16, 19 | 20, 18, 20 |
+| 600,000/s on one shard on an EPYC: median lookup; insert, ms; CPU, µs | 3.0; 5.3; 9.8 | 3.3; 5.1; 10.7 |
 | 900,000/s on two shards on the EPYC: the same difference, ms | 2.6 | 1.8 |
 | The same: cores in the log's threads; MB/s written | 0.68; 288 | 0.84; 357 |
 | The same: the median lookup, ms. That load was near the peak, and the second run had not worked off its first backlog | 3.8 | 14 |
 
-Quicker commits are more frequent, and each wakes one more thread. So the price is a tenth more processor time under a light load, and a quarter more bytes under a heavy one.
-Two exchanges and a sync take 0.52 ms on the EPYC, so **an idle insert is still 2.6 times its floor,** or 1.7 in the one run of a guided build, which took 0.87 ms. Waking a thread there takes some 50 µs, and an insert wakes 26 on three nodes.
+Quicker commits are more frequent, and each wakes one more thread. So the price is up to a tenth more processor time below the peak, and a quarter more bytes under a heavy load. **On a fast disk that is about as much as it gains.** A pause between commits under load might win it back, but our runs of that had too much time stolen to tell.
+Two exchanges and a sync take 0.52 ms on the EPYC, so **an idle insert is still 2.6 times its floor,** in the first sitting. Guided builds took 0.87 ms there, which is 1.7 times, and 1.23 and 1.19 in the second. Waking a thread there takes some 50 µs, and an insert wakes 26 on three nodes.
 The next design has the machine's thread submit both writes, and poll for a moment before it sleeps.
 
 ## What checks it
