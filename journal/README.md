@@ -147,6 +147,7 @@ that the work began from.
 | [keys-that-read-as-scans](keys-that-read-as-scans.md) | Why retention cannot tell some binary keys from scans |
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [promises-in-format-10](promises-in-format-10.md) | The check of merges, holds and the other fixes for lost data |
+| [features-in-pairs](features-in-pairs.md) | The check of tables, rights, snapshots, atomic writes and purges beside each other |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
@@ -172,6 +173,7 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | Patch | Holds | Entry |
 |---|---|---|
 | [a-core-for-each-shard](patches/a-core-for-each-shard.patch) | Pinned shards, connections that follow their requests, and more shards by default | a-core-for-each-shard |
+| [audit-restores-any-point](patches/audit-restores-any-point.patch) | Lets the story `tenants` restore a point that was not read at a snapshot | features-in-pairs |
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
 | [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |
