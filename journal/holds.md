@@ -26,7 +26,7 @@ A leader judges an expiry by what it has applied, and a correction may be in its
 
 | | Verdict |
 |---|---|
-| Tombstones in the leaves, kept while they are above a hold | They have no bound but the disk. They also need a new layout of pages and segments, and a sweep. Snapshots will need that history, and can take this job over |
+| Tombstones in the leaves, kept while they are above a hold | They have no bound but the disk. They also need a new layout of pages and segments, and a sweep. [Snapshots](snapshots.md) turned out to need none |
 | Refuse a reader once any note that it needs has been dropped | It is one number. But the feed reports a delete of a live record by its leaf, with no note, so a site that deletes much would lose its backups for nothing |
 | Keep every note that is above a hold | Applying an entry may not read the roster, and memory would have no bound |
 | **Drop the oldest, and note what that costs** | See below |

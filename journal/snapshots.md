@@ -47,3 +47,42 @@ The revision is a multiple of 2^20, so that openings at the same time mostly agr
 - The leaves of the parcel index are mostly cold when they are written, so each would have been kept whole. They now keep nothing.
 
 The simulator catches 15 planted bugs of snapshots, from a cold write that keeps nothing to an opening that hears only one group.
+
+## What it costs
+
+The figures are from `tools/measure-snapshots`, with the release profile, on one quiet computer of 32 cores unless they say otherwise.
+
+**The main job** on three nodes that share 8 cores, in runs that took turns. `88700521` has tables too.
+
+| | `0bbcaab4`, before snapshots | `88700521`, none open | The same, one open |
+|---|---|---|---|
+| Processor time of an operation at 500,000/s, µs | 12.07, 11.95, 11.43 | 11.33, 11.54, 11.50 | 12.08, 11.20, 11.38 |
+| The median at that rate, ms | 4.70, 4.00, 3.66 | 4.42, 3.49, 3.65 | 4.99, 3.66, 3.81 |
+| The peak, thousands/s | 885, 892, 1,057 | 883, 886, 981 | 892, 856, 911 |
+
+The medians of the processor time and of the peak are within 1% of the first column's, or better. But the peak varies by a fifth between runs of one program, so it cannot show a loss of 2%.
+
+**Opening one on 300 nodes misses the aim of 100 ms.** At `4045c956`, under 50,000 operations a second, `rightlink snapshot` took 112 ms at the median and 133 at worst, of 22. `rightlink get` took 12 ms. On three nodes it takes 6 ms from Python.
+No request failed. But with three openings a second, the load's median rose from 5.5 to 9.3 ms and its p99 from 12 to 64. The 300 nodes share the 32 cores and one disk, and each opening with its lapse cost them 2.7 s of processor time, or 9 ms each. So no write waits for a snapshot, but here it waits for a core.
+We have not profiled that, or run it on separate machines. Every group is asked twice, and logs two entries, whether or not it has any keys. The next step is to ask only the groups that the copies name, as a snapshot of a range does already, and to pin only those that have reported keys. After that, the first round could ask each machine once for all the groups that it leads.
+
+**Memory and disk.** On a busy computer, three nodes with a cache of 32 MiB had a million records overwritten three times, each time under a further snapshot, and then deleted. They peaked at 208 MiB, of the 288 that they may take, and at 101 before the first snapshot. Their files grew from 0.8 to 1.85 GB, and had 0.25 GB 25 s after the release. The first snapshot gave the same export as before.
+The peak rose by 30 MiB in each round, and no run went on until memory made a node drop history. Only the full disk has a script for that.
+
+**Through the clients,** on a busy computer and with a development build of the Python module, for 300,000 records of which a tenth had changed. The figures are medians in ms, plain and then at the snapshot.
+
+| | Lookup | Count | Export |
+|---|---|---|---|
+| Python | 0.18, 0.27 | 44, 133 | 337, 390 |
+| gRPC | 0.84, 0.99 | 81, 212 | 386, 431 |
+
+A count is the worst, since it must read each leaf that has changed, where a plain one knows the number.
+
+Measuring found two costs, which are gone. The sweep looked at 256 pasts in every tick for as long as a snapshot was open, which took an idle node about 2% of a core. And a plain scan over leaves that had been emptied under a snapshot took a round trip for every 256 of them.
+
+## What is left
+
+- Leaves that were emptied under a snapshot are merged away only after it. Until then a plain scan over them still asks once for each extent, as it did while they had records.
+- A snapshot's reads go only to leaders.
+- `status` shows neither the open snapshots nor the room that they take. `rightlink snapshot list` shows the first.
+- A past does not help [a backup that 70,000 deletes of expired scans end](holds.md#what-is-left). All of a depot's expired keys lie in one leaf, whose past is limited to 32 MiB and may be dropped. Those notes need pages of their own that travel with the keys. Until then, the leader could refuse such deletes while the notes above a hold fill their room, which would move the failure from the backup to the deleter.
