@@ -66,7 +66,7 @@ The medians of the processor time and of the peak are within 1% of the first col
 No request failed. But with three openings a second, the load's median rose from 5.5 to 9.3 ms and its p99 from 12 to 64. The 300 nodes share the 32 cores and one disk, and each opening with its lapse cost them 2.7 s of processor time, or 9 ms each. So no write waits for a snapshot, but here it waits for a core.
 We have not profiled that, or run it on separate machines. Every group is asked twice, and logs two entries, whether or not it has any keys. The next step is to ask only the groups that the copies name, as a snapshot of a range does already, and to pin only those that have reported keys. After that, the first round could ask each machine once for all the groups that it leads.
 
-**Plain scans after a million overwrites** have only been measured on a busy computer, before the sweep was slowed. With no snapshot and then under one, a whole scan took 2.8 and 2.9 s, most of it in the command. A short scan cost the nodes 42 to 44 µs and then 49 to 61, of which the sweep and the thinning account for 13 to 19, by what the idle nodes used in between.
+**Plain scans after a million overwrites** have only been measured on a busy computer, before the sweep was slowed. With no snapshot and then under one, a whole scan took 2.8 and 2.9 s, most of it in the command. A short scan cost the nodes 37 to 44 µs and then 49 to 61, of which the sweep and the thinning account for 11 to 18, by what the idle nodes used in between.
 At the snapshot, the whole scan took 3.1 s and a count 0.29 s, against 0.04 for a plain count. The run on the quiet computer was cut off before the overwrites, so it is not shown that plain scans are no slower.
 
 **Memory and disk.** On a busy computer, three nodes with a cache of 32 MiB had a million records overwritten three times, each time under a further snapshot, and then deleted. They peaked at 208 MiB, of the 288 that they may take, and at 101 before the first snapshot. Their files grew from 0.8 to 1.85 GB, and had 0.25 GB 25 s after the release. The first snapshot gave the same export as before.
