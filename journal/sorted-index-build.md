@@ -45,6 +45,16 @@ The aim was a p99 within twice that without the index, at 150,000 inserts a seco
 | 512 entries in flight, gathered for 600 ms, and at most 64 leaves saved in a poll | 150,000 | 102 | 0 |
 | 512 in flight, gathered up to 4,096, and 16,384 leaves left unsaved | 150,000 | 840 | 0 |
 
+**So this version is worse than `49cb1986` in that overload.** Most of the cause is that entries count as load once for each leaf, presumably since the planner then spreads the index less. These are four runs each, with four such clusters side by side:
+
+| With the index | Thousands served a second | Failed |
+|---|---|---|
+| `49cb1986` | 141 to 150 | None |
+| As it is | 126 to 149 | 0; 90,300; 192,194; 272,865 |
+| With [each new entry counted](patches/entries-count-as-load.patch) | 146 to 149 | 0; 523; 14,236; 19,351 |
+
+That patch should be applied. It has met no test but these runs, and we do not know the cause of the difference that remains.
+
 We guessed that the tail was the burst of entries every 200 ms, and smaller batches only made it worse. The last two rows spare the inserts by letting the index fall 11 s behind, and a window of 512 would starve an index that lies in many groups.
 
 The cost is in the index's leaves. With over 2,048 unsaved, a group saves a leaf again after nearly every entry, with all that it has taken since it was last written whole. The store's thread was 31% of the nodes' time, and searching and copying leaves another 20%.
