@@ -66,8 +66,16 @@ The medians of the processor time and of the peak are within 1% of the first col
 No request failed. But with three openings a second, the load's median rose from 5.5 to 9.3 ms and its p99 from 12 to 64. The 300 nodes share the 32 cores and one disk, and each opening with its lapse cost them 2.7 s of processor time, or 9 ms each. So no write waits for a snapshot, but here it waits for a core.
 We have not profiled that, or run it on separate machines. Every group is asked twice, and logs two entries, whether or not it has any keys. The next step is to ask only the groups that the copies name, as a snapshot of a range does already, and to pin only those that have reported keys. After that, the first round could ask each machine once for all the groups that it leads.
 
-**Plain scans after a million overwrites** have only been measured on a busy computer, before the sweep was slowed. With no snapshot and then under one, a whole scan took 2.8 and 2.9 s, most of it in the command. A short scan cost the nodes 37 to 44 µs and then 49 to 61, of which the sweep and the thinning account for 11 to 18, by what the idle nodes used in between.
-At the snapshot, the whole scan took 3.1 s and a count 0.29 s, against 0.04 for a plain count. The run on the quiet computer was cut off before the overwrites, so it is not shown that plain scans are no slower.
+**Plain reads were slower after a million overwrites under a snapshot,** which misses the aim. These are from one run of `4045c956`, which began to read 6 s after the overwrites.
+
+| | With no snapshot | Under one | At it |
+|---|---|---|---|
+| A short scan: the nodes' µs; median and p99 in ms | 25.6; 1.18, 3.5 | 29.6; 1.22, 3.3 | |
+| The whole scan, s | 2.24 | 2.60 | 2.48 |
+| A count, ms | 44 | 242 | 466 |
+
+A plain read meets no history, so we suspect the thinning, or leaves that are still cold. We have not shown either. The next step is a profile, and the same run with `--settle 60`.
+After a range delete of everything, a plain scan took 243 ms under the snapshot, and 31 ms once that was released.
 
 **Memory and disk.** On a busy computer, three nodes with a cache of 32 MiB had a million records overwritten three times, each time under a further snapshot, and then deleted. They peaked at 208 MiB, of the 288 that they may take, and at 101 before the first snapshot. Their files grew from 0.8 to 1.85 GB, and had 0.25 GB 25 s after the release. The first snapshot gave the same export as before.
 The peak rose by 30 MiB in each round, and no run went on until memory made a node drop history. Only the full disk has a script for that.
