@@ -90,7 +90,8 @@ spec:
           ports: [{ name: rightlink, containerPort: 7400 }]
           resources:
             requests: { cpu: "4", memory: 8Gi }
-            limits: { memory: 8Gi }
+            # The node sizes its threads by this limit. Without one it counts all the host's cores, and keeps those shards for good.
+            limits: { cpu: "4", memory: 8Gi }
           securityContext: { allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: { drop: [ALL] } }
           readinessProbe:
             timeoutSeconds: 5

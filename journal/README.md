@@ -16,11 +16,16 @@ that the work began from.
 | [purge](purge.md) | Erasing a deleted value from every machine's files, without knowing where it has been |
 | [change-feed](change-feed.md) | A scan that filters by revision, with all state in the reader's cursor |
 | [many-extents](many-extents.md) | Asking whole groups, so that counts, backups and feeds cost the same after months of moves |
+| [longer-stays](longer-stays.md) | Edges stay until a machine is ahead by a share of a month's data, and the busiest stay put |
 | [counts-and-exports](counts-and-exports.md) | One read for counts and for cuts, and CSV that is exact |
+| [filters](filters.md) | A plain page with rows dropped from it, and a text that is only ever a list of comparisons |
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [lookups-at-scale](lookups-at-scale.md) | Lookups by parcel share one round, or go by a watermark and say how stale they are |
+| [a-flood-of-lookups](a-flood-of-lookups.md) | Two windows that shed an overload of lookups by parcel, and the collapse that they do not end |
 | [sorted-index-build](sorted-index-build.md) | The parcel index is built by an external sort, and what its entries cost inserts |
+| [ten-times-the-size](ten-times-the-size.md) | What grows with ten times the machines, the extents or the index |
+| [redo-log-of-entries](redo-log-of-entries.md) | New entries of the parcel index are saved without their leaves, and give way to inserts |
 | [tables](tables.md) | Prefixes after the parcel index, where a range is ended, and rights by name |
 | [keys-that-are-text](keys-that-are-text.md), [false-figures](false-figures.md) | One rule for text against scans; recounting leaves, and other figures that were false |
 | [what-is-left-of-lost-data](what-is-left-of-lost-data.md) | The cases that the first fixes of lost data left, and what became of each |
@@ -48,6 +53,8 @@ that the work began from.
 | [bulk-loading](bulk-loading.md) | Sorting an import, and batches for vacant ranges |
 | [speed-through-grpc](speed-through-grpc.md) | Larger batches from Python, and a gateway without layers |
 | [python-asyncio](python-asyncio.md) | One Python client with two ways of waiting, and what a batch costs it |
+| [go-and-java](go-and-java.md) | Libraries that run the Rust client as a child process, and why not over gRPC or cgo |
+| [arrow-and-parquet](arrow-and-parquet.md) | One layout of columns for both formats, from the smallest crates that write them |
 | [python-over-rust](python-over-rust.md) | The Python client as a binding of the Rust client, and a client that can reach only one address |
 | [build-time](build-time.md) | What LTO gains and costs, and which tests `./test` leaves to CI |
 | [installing](installing.md) | Packages, a StatefulSet that keeps the mark, and what two cores showed |
@@ -58,6 +65,8 @@ that the work began from.
 | [machine-thread](machine-thread.md) | Messages before long work, lent rows, and what limits TLS scanners and proxies |
 | [pipelined-tail](pipelined-tail.md) | The tail at 900,000 a second: the generator, the number of shards, and cold reads |
 | [tls-scanners](tls-scanners.md) | The tail of 9,000 scanners with TLS: the generator's wake-ups, who dials, and what limits proxies on one box |
+| [placing-ahead](placing-ahead.md) | Edges are placed when a bulk load ends; who dials in a sudden load; how many I/O threads a crowd gets |
+| [suspected-regressions](suspected-regressions.md) | A kill, 24 and 300 nodes and a bulk load beside the release; what grows in a client behind a proxy |
 | [reconnection](reconnection.md) | Why thousands of TLS clients that dialled at once dialled again and again |
 | [tls](tls.md), [damaged-tls-record](damaged-tls-record.md) | What TLS costs, a default that made it collapse, and a record that stopped a node |
 | [client-retries](client-retries.md) | When a client asks a second machine |
@@ -97,6 +106,8 @@ that the work began from.
 | [rolling-upgrade](rolling-upgrade.md) | The written format as cluster state, and checks against the last release itself |
 | [one-release-to-live-beside](one-release-to-live-beside.md) | Refusing formats 7 and 8, which come over in two upgrades |
 | [failure-domains](failure-domains.md) | Zones and hosts as hard constraints on placement |
+| [room](room.md) | Seats and ranges in proportion to each machine's capacity |
+| [may-reboot](may-reboot.md), [set-aside](set-aside.md) | A gate for patching, and rebuilding a replica without judging it |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |
 | [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |
@@ -112,13 +123,15 @@ that the work began from.
 | Speed | |
 |---|---|
 | [baseline](baseline.md), [results](results.md) | Where we began, and every run since |
-| [last-measurements](last-measurements.md) | Every run behind the published figures, beside the release, the first version and the rivals |
+| [one-commit-measured](one-commit-measured.md) | The commands behind the published figures, and what nearly misled us |
+| [figures-of-format-10](figures-of-format-10.md) | The figures of a dozen builds, which were published until one commit was measured |
+| [last-measurements](last-measurements.md) | Every run behind the figures of format 8, beside the release, the first version and the rivals |
 | [figures-before-format-8](figures-before-format-8.md) | The first targets, and which of them the builds up to `61b4a9f` met |
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside what the hardware allows |
-| [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md) | The large runs on separate machines, and where their time went |
+| [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md), [the-target-on-separate-machines](the-target-on-separate-machines.md) | The large runs on separate machines, and where their time went |
 | [returns](returns.md) | Why a machine's return cost more than its death |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
@@ -128,15 +141,19 @@ that the work began from.
 | [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [back-pressure](back-pressure.md) | Refusing an overload in the client, with batches kept whole |
+| [admission](admission.md) | One queue shares a machine's time among callers, and why memory has no single permit |
 | [fair-shares](fair-shares.md) | Sharing a proxy's connections and a machine's memory among callers |
 | [windows](windows.md) | Staying with a proxy; one window and one queue for each leader |
 | [follower-reads](follower-reads.md) | One hot depot |
+| [fewer-moves](fewer-moves.md) | What moving requests and responses cost, and guided builds in the packages |
+| [turns-at-the-disk](turns-at-the-disk.md) | Why the logs of a node's shards take turns to commit |
+| [what-holds-the-rate-down](what-holds-the-rate-down.md) | The peak, five minutes of load, and the next designs |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
 
 | Knowing that it is right | |
 |---|---|
-| [bugs](bugs.md) | Every bug that was found up to `61b4a9f`. The later ones are [below](#the-numbered-bugs) |
+| [bugs](bugs/unnumbered.md) | Every bug that was found up to `61b4a9f`. The later ones are [below](bugs/README.md) |
 | [outside-checks](outside-checks.md), [promises-to-60e59e1e](promises-to-60e59e1e.md) | The earlier checks of the promises, from outside |
 | [promises-with-segments](promises-with-segments.md) | The check of segments, lagging watermarks, sorted imports and continued backups |
 | [promises-with-shards](promises-with-shards.md) | The check of shards, scouts, the audit trail and the asyncio client |
@@ -148,18 +165,25 @@ that the work began from.
 | [promises-in-format-8](promises-in-format-8.md) | The check of quorums, forks, receipts, the upgrade and conditional writes |
 | [promises-in-format-10](promises-in-format-10.md) | The check of merges, holds and the other fixes for lost data |
 | [features-in-pairs](features-in-pairs.md) | The check of tables, rights, snapshots, atomic writes and purges beside each other |
+| [the-check-of-format-10](the-check-of-format-10.md) | The check of every promise on `80153f6c`, its rehearsal, and bugs 660 and 661 |
+| [earlier-verdicts](earlier-verdicts.md) | The verdicts on the promises before the check of format 10 as a whole |
+| [checking-the-standby](checking-the-standby.md) | The check of the standby, the libraries, filters and setting aside, and the faults that it found |
 | [final-checks](final-checks.md) | The seeds, the torture and the reproductions, run on the last build |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the numbered bugs cost |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
 | [checking-histories](checking-histories.md), [checking-a-live-tree](checking-a-live-tree.md) | The two judges |
 | [tidying-the-protocol](tidying-the-protocol.md) | Moving code, with the traces as a check |
+| [narrow-signatures](narrow-signatures.md) | Splitting `Env`, and one module for deadlines |
 | [the-manual](the-manual.md) | Halving the manual, and where each fact went |
+| [a-manual-for-an-afternoon](a-manual-for-an-afternoon.md) | Putting the common case first, and where each fact went |
+| [saying-the-design-once](saying-the-design-once.md) | The same for the design, the reference and the changelog |
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md), [stricter-process-tests](stricter-process-tests.md) | Whether the tests can fail |
 
 | Formats and backups | |
 |---|---|
 | [format-9](format-9.md) | One new format for all the fixes that need one |
+| [standby](standby.md) | A second site as a restore that goes on, a fence in each group's log, and clients with two sites |
 | [overlapping-backups](overlapping-backups.md) | Letting any commands on one backup overlap |
 | [why-a-record-went](why-a-record-went.md) | How a backup tells a delete from an expiry |
 | [revisions-after-rollbacks](revisions-after-rollbacks.md) | Why each leader moves the counter on, and why no clock is outvoted |
@@ -173,22 +197,28 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | Patch | Holds | Entry |
 |---|---|---|
 | [a-core-for-each-shard](patches/a-core-for-each-shard.patch) | Pinned shards, connections that follow their requests, and more shards by default | a-core-for-each-shard |
-| [audit-restores-any-point](patches/audit-restores-any-point.patch) | Lets the story `tenants` restore a point that was not read at a snapshot | features-in-pairs |
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
+| [bulk-on-the-clients-thread](patches/bulk-on-the-clients-thread.patch) | Python's `put_many` and `get_many` on one thread, with shared buffers | python-over-rust |
+| [capacities-in-recovery-tests](patches/capacities-in-recovery-tests.patch) | A repair of tests that fail when every disk reports its capacity | room |
 | [count-unfit-leaders](patches/count-unfit-leaders.patch) | Giving up a copy after 40 unfit answers | Bug 165 |
 | [dormant-depots](patches/dormant-depots.patch) | Spreading dormant depots before a surge | at-the-limit |
-| [entries-count-as-load](patches/entries-count-as-load.patch) | Counting each new entry of the parcel index as load, and not each leaf | sorted-index-build |
 | [small-index-batches](patches/small-index-batches.patch) | Sending new entries 256 at a time, and to many groups at once | sorted-index-build |
+| [windows-for-lookups](patches/windows-for-lookups.patch) | Windows for lookups by parcel, in clients and machines | a-flood-of-lookups |
+| [window-of-entries](patches/window-of-entries.patch) | A group of the index has at most 512 entries logged and not applied | redo-log-of-entries |
+| [fewer-idle-heartbeats](patches/fewer-idle-heartbeats.patch) | Quiescent followers send each other half the heartbeats | Bug 496 |
 | [idle-polls](patches/idle-polls.patch) | Skipping an idle node's poll after a heartbeat | short-turns |
 | [inline-excerpts](patches/inline-excerpts.patch) | Reading the system's cache on the protocol thread | cold-reads |
+| [turns-and-beats](patches/turns-and-beats.patch) | Switches for a beat, a pause between commits and the size of leaves | turns-at-the-disk |
 | [leaf-directory](patches/leaf-directory.patch) | A directory of leaves on disk | segments |
-| [longer-stays](patches/longer-stays.patch) | Fewer moves while disks fill, and of the busiest depot | many-extents |
 | [machine-thread-switches](patches/machine-thread-switches.patch) | A switch for each change to the machine's thread | machine-thread |
 | [overdue-commits](patches/overdue-commits.patch) | Ways to refuse writes while a commit is overdue | Bug 55 |
 | [price-of-a-full-spot](patches/price-of-a-full-spot.patch) | A higher price for moving the busiest depot | peak-on-separate-machines |
 | [quicker-forecast-of-replies](patches/quicker-forecast-of-replies.patch) | A quicker forecast of replies in an overload | at-the-limit |
 | [record-logs-of-format-7](patches/record-logs-of-format-7.patch) | Recording the logs of the last release's simulator | rolling-upgrade |
 | [scanner-switches](patches/scanner-switches.patch) | The switches for measuring scanners with TLS | tls-scanners |
+| [crowd-switches](patches/crowd-switches.patch) | Beats for the threads that serve a crowd, and counts of the generator's dials and forwards | placing-ahead |
+| [patient-readers](patches/patient-readers.patch) | A scanner dials for reads only after 16 forwards | placing-ahead |
+| [regression-switches](patches/regression-switches.patch) | Switches for placing, I/O threads, purges and sealing, and the script that ran them | suspected-regressions |
 | [slowed-nodes](patches/slowed-nodes.patch) | Nodes that are slowed, so that one computer can overload many | one-planner |
 | [store-syncs-in-the-background](patches/store-syncs-in-the-background.patch) | Syncing one piece of pages while the next is encoded | write-path-disk |
 | [stripes](patches/stripes.patch) | Storing one depot as several | sudden-load |
@@ -197,397 +227,6 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | [turns-bounded-by-time](patches/turns-bounded-by-time.patch) | Ending a turn after 12 or 25 ms | at-the-limit |
 | [write-path-switches](patches/write-path-switches.patch) | A switch for each change to the write path | write-path-disk |
 
-## The numbered bugs
+## Bugs
 
-An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. [Limits](../docs/limits.md#known-issues) says what is still open.
-
-| Bug | | Status |
-|---|---|---|
-| [1](bug-01-stale-mark.md) | A stale mark or watermark vouched for an old disk | fixed |
-| [2](bug-02-log-that-does-not-fit.md) | A store that went back applied entries that were never committed | fixed |
-| [3](bug-03-forked-history.md) | A replica with another history kept its wrong leaves, and led | fixed |
-| [4](bug-04-old-disk-and-late-mount.md) | An old disk and a late mount outvoted the intact disk | fixed |
-| [5](bug-05-restored-image.md) | A machine that was restored with its watermark was believed | fixed, and the rest is in the fault model |
-| [6](bug-06-two-copies.md) | Two members ran on other disks, and the originals returned | fixed |
-| [7](bug-07-lone-copy.md) | A copy from a cluster of one served and took writes | fixed |
-| [8](bug-08-watermark-missed-a-start.md) | A watermark that missed one start vouched for an old disk | fixed |
-| [9](bug-09-replacement-with-one-witness.md) | A replacement that was made on a relayed report had one witness | fixed |
-| [10](bug-10-original-after-a-vouch.md) | After `vouch` for a copy, the original's mark still counted | fixed |
-| [11](bug-11-interrupted-erasure.md) | An interrupted erasure revived a drained founder as a cluster of one | fixed |
-| [12](bug-12-recovery-erases-machines-it-never-named.md) | A recovery on one forgotten disk made a healthy cluster erase itself | fixed |
-| [13](bug-13-group-of-one.md) | A recovery left a group of one member, which took records | fixed |
-| [14](bug-14-serving-group-given-up.md) | A recovery destroyed a serving group that only the operator could not reach | fixed |
-| [15](bug-15-empty-disk-for-survivor.md) | A recovery took a machine with an unmounted volume for the survivor | fixed |
-| [16](bug-16-salvage-gives-up.md) | Ten seconds of read errors made the salvage give up everything | fixed |
-| [17](bug-17-retired-majority-takes-writes.md) | A retired majority served on, and what it acknowledged was destroyed | fixed, but for what no protocol covers |
-| [18](bug-18-late-member-not-read.md) | A member that returned before the salvage was never read | fixed |
-| [19](bug-19-status-advises-draining-the-last-copy.md) | `status` advised draining the machine that had the last copy | fixed |
-| [20](bug-20-write-on-one-disk.md) | A cluster that had grown to three machines acknowledged writes on one disk | fixed |
-| [21](bug-21-removed-files.md) | A node whose files were removed went on acknowledging | fixed |
-| [22](bug-22-another-disks-identity.md) | The scrub overwrote another disk's identity | fixed |
-| [23](bug-23-short-read.md) | One short read at a start cut the log for good | fixed |
-| [24](bug-24-lost-stamp.md) | A lost stamp discarded a sound store | fixed |
-| [25](bug-25-sound-writes-given-up.md) | Giving up a damaged page destroyed the sound writes beside it | fixed |
-| [26](bug-26-stranded-run-is-dropped-whole.md) | A stranded run was dropped whole when one leaf of it came back | fixed |
-| [27](bug-27-hung-read-blocks-recovery.md) | One hung read blocked every recovery | partly fixed |
-| [28](bug-28-ranges-told-once.md) | The ranges that may have lost writes were told once | fixed |
-| [29](bug-29-merge-overwrites-newer-puts.md) | `restore --merge` overwrote puts that were acknowledged while it ran | fixed |
-| [30](bug-30-range-delete-strikes-twice.md) | A range delete whose answer was lost ran twice | fixed |
-| [31](bug-31-write-ids-of-others.md) | A depot's proxy could use up the write ids of machines and of other depots | [fixed](sessions-by-way.md) |
-| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | [fixed](sessions-by-way.md) |
-| [33](bug-33-python-scan-ends-early.md) | An interrupted Python scan ended early, with no error | fixed |
-| [34](bug-34-python-fork-loses-writes.md) | Forked Python workers with threads lost acknowledged puts | fixed |
-| [35](bug-35-member-cut-off.md) | `status` was well with a member that was cut off | fixed |
-| [36](bug-36-check-without-a-copy.md) | `check` was complete although a replica had no records | fixed |
-| [37](bug-37-dead-cluster-pages-nobody.md) | A cluster that was wholly dead paged nobody | fixed |
-| [38](bug-38-init-takes-a-spare.md) | `init` founded a second cluster on a spare of a live one | fixed |
-| [39](bug-39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
-| [40](bug-40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
-| [41](bug-41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | fixed |
-| [450](bug-450-merge-overwrites-a-later-write.md) | After an attempt at bug 41, `restore --merge` replaced a newer value with an older one | fixed |
-| [42](bug-42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
-| [43](bug-43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
-| [44](bug-44-small-false-reports.md) | Small false reports | fixed |
-| [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | fixed, but for what no protocol covers |
-| [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | fixed |
-| [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
-| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | fixed |
-| [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | fixed |
-| [50](bug-50-future-stamps-hold-searches.md) | Stamps from the future got another depot's puts refused | fixed |
-| [51](bug-51-idle-connections-and-small-range-deletes.md) | Idle connections and small range deletes held memory without a bound | fixed |
-| [52](bug-52-caller-fills-the-log.md) | Any certificate could fill the log, and a crafted manifest panicked `backup --verify` | fixed |
-| [53](bug-53-dead-range-lookups.md) | Lookups of a dead range hung and then crashed healthy machines | fixed |
-| [54](bug-54-stalled-group-takes-keys.md) | A group that could commit nothing went on taking healthy groups' records | fixed |
-| [55](bug-55-group-elects-for-ever.md) | A group that elected for ever was never taken for down, and filled every machine's searches | fixed |
-| [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places and retries, so its healthy ranges were refused | fixed |
-| [57](bug-57-hung-read.md) | One hung read blocked its keys for good, and leaked every freed page | fixed |
-| [58](bug-58-torn-log-sector.md) | One torn sector of the log stopped every start | fixed |
-| [59](bug-59-passing-fault-at-boot.md) | A passing fault at boot kept a node down for good | fixed |
-| [60](bug-60-window-and-slow-disks.md) | The Rust client refused requests that the cluster could take | fixed |
-| [61](bug-61-stamp-from-the-future.md) | A proxy or client kept a stamp from the future, and passed no write | fixed |
-| [62](bug-62-full-disks.md) | Full disks needed an operator | partly fixed |
-| [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | fixed, but for an abandoned replacement and what the fault model refuses |
-| [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | part of the fault model |
-| [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
-| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed |
-| [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
-| [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
-| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
-| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | fixed |
-| [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | fixed by [segments](segments.md) |
-| [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |
-| [73](bug-73-large-clusters.md) | What large clusters refused, and their restarts from the root | partly fixed |
-| [74](bug-74-refusal-on-hearsay.md) | The client refused a healthy range on the word of a machine that was cut off | fixed |
-| [75](bug-75-python-last-probe.md) | Python's last probe hid the reason for a refusal | fixed |
-| [76](bug-76-tests-miss-planted-bugs.md) | The tests missed planted bugs | fixed |
-| [77](bug-77-loosened-tests.md) | Tests that were loosened, or expected a fault | fixed |
-| [78](bug-78-python-hangs-after-an-interruption.md) | An interrupted call could make a Python client hang for ever | fixed |
-| [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | fixed, but for what the fault model refuses |
-| [80](bug-80-short-cursor-is-denied.md) | A scanner was denied the cursor of its own scan | fixed |
-| [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | fixed |
-| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |
-| [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looked up a name again | fixed |
-| [84](bug-84-overload-during-handoffs.md) | An overloaded cluster gathered its edges, and served much less than it could | fixed |
-| [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | fixed |
-| [86](bug-86-copies-of-queued-requests.md) | Requests that waited in an overloaded machine's queue were sent again | fixed |
-| [87](bug-87-no-advice-beside-a-cut-off-voter.md) | `status` gave no `vouch` while the third member was cut off | fixed |
-| [88](bug-88-searches-keep-asking-a-dead-leader.md) | Searches kept asking a leader that had died just after a pause | fixed |
-| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | fixed |
-| [90](bug-90-reading-outlasts-the-deadline.md) | The simulator took one node that moved during a long reading for two | fixed |
-| [91](bug-91-word-for-a-drained-machine.md) | The simulated operator vouched for the roster of a drained machine | fixed |
-| [92](bug-92-probe-of-an-overloaded-cluster.md) | The simulator demanded that an overloaded cluster refuse nothing | fixed |
-| [93](bug-93-old-copy-of-a-retired-group.md) | A machine restored from an old copy kept its replica of a retired group until an operator came | partly fixed |
-| [94](bug-94-retry-under-another-name.md) | A write was applied twice when its client's certificate got another name | fixed |
-| [95](bug-95-unwritable-output.md) | `get` said "no such record" when it could not write its output | fixed |
-| [96](bug-96-upgrade-looks-like-damage.md) | A build with a new format took every older store for damaged | fixed |
-| [97](bug-97-import-gives-up-on-a-slow-cluster.md) | `import` gave up on a cluster that was only slow | fixed |
-| [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
-| [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |
-| [100](bug-100-one-machine-takes-all.md) | After the loss of a zone, a lone machine was given a copy of the whole database | taken back |
-| [101](bug-101-no-rolling-upgrade.md) | No build before format 7 can be upgraded a machine at a time | closed, since only the last release is supported |
-| [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |
-| [103](bug-103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
-| [104](bug-104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
-| [105](bug-105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | open |
-| [120](bug-120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
-| [106](bug-106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | fixed |
-| [164](bug-164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |
-| [165](bug-165-a-copy-waits-for-its-own-vote.md) | A copy waited for a leader that could not commit without it | fixed |
-| [280](bug-280-a-copy-tells-its-leader.md) | It still did, beside a learner or a second copy | fixed |
-| [281](bug-280-a-copy-tells-its-leader.md) | `fork` refused the command that `status` gave | fixed |
-| [282](bug-282-a-copy-loses-a-segment.md) | An interrupted copy could lose a segment | fixed |
-| [283](bug-283-offers-pile-up-in-a-recovery.md) | Offers piled up during a recovery | fixed |
-| [170](bug-170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
-| [181](bug-181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
-| [214, 215](bug-214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
-| [130](bug-130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
-| [152](bug-152-survey-keeps-every-range.md) | A survey kept every range of every other group | open |
-| [202](crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
-| [302](bug-302-proof-before-its-sync.md) | Power cuts during a promotion could stop a group | fixed |
-| [315](bug-315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
-| [316](bug-316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
-| [317](bug-317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
-| [318](bug-318-last-write-is-overwritten.md) | The last copy of a write was overwritten with no report | fixed |
-| [319](bug-319-recovery-gives-up-a-whole-segment.md) | A recovery gave up a whole segment | fixed |
-| [320](bug-320-witness-with-a-new-disk.md) | A witness with a new disk never got its receipt again | fixed |
-| [321](bug-321-survivor-crashes-as-a-fork-begins.md) | A survivor could not restart during a fork | fixed |
-| [322](bug-322-restart-misses-a-recovery.md) | A restart missed a recovery after one rollback | fixed |
-| [323](bug-323-answers-without-receipts.md) | `where`, counts, exports and the gRPC feed hid a rollback | fixed |
-| [324](bug-324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
-| [325](bug-325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
-| [326, 327](bug-326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
-| [451](bug-451-repair-passes-through-two-voters.md) | A repair passed through two voters, and one more kill stopped the group | fixed |
-| [328](bug-328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
-| [329](bug-329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed, unless it was drained |
-| [330](bug-330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
-| [436](bug-436-older-history-serves.md) | Of two histories, the older could serve | fixed |
-| [411](bug-411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
-| [412](bug-412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | fixed, but for the fault model |
-| [452](bug-452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
-| [453](bug-453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
-| [454](bug-454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
-| [497](bug-497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
-| [498](bug-498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
-| [499](bug-499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |
-| [483](bug-483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
-| [484](bug-484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
-| [492](bug-492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |
-| [479](bug-479-refused-drain-exits-as-bad-input.md) | A drain that lost a race with another exited as for bad input | fixed |
-| [413](bug-413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
-| [303](bug-303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
-| [304](the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
-| [352](bug-352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |
-| [353](bug-353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
-| [354](bug-354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
-| [355](bug-355-entries-become-records.md) | Entries of the index became records | fixed |
-| [356](bug-356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
-| [357](bug-357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
-| [358](bug-358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
-| [359](bug-359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
-| [360](bug-360-slow-clock-lowers-restored-revisions.md) | One slow clock gave restored records lower revisions | fixed |
-| [361](bug-361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
-| [305](bug-305-python-late-puts.md) | Python's abandoned puts replaced confirmed ones | fixed |
-| [306](bug-306-restart-revives-deadlines.md) | A restart of all nodes revived deadlines that had passed | fixed |
-| [307](bug-307-paused-leader-logs-lapsed-writes.md) | A paused leader logged writes that had lapsed | fixed |
-| [308](bug-308-interrupted-commands.md) | An interrupted command's change could overtake a later one | fixed |
-| [309](bug-309-condition-ignores-a-pending-delete.md) | A condition failed by a record that an earlier delete then removed | fixed |
-| [310](bug-310-library-retry-says-refused.md) | A gRPC library's retry was called refused although the put was stored | fixed |
-| [311](bug-311-restarts-delay-expiry.md) | Each restart of all nodes delayed expiry for good | fixed |
-| [312](bug-312-writes-into-idle-connections.md) | A write went into an idle connection to a frozen machine | fixed |
-| [313](bug-313-idle-group-logs-a-write.md) | An idle group logged a write after it had lost its majority | fixed |
-| [314](bug-314-long-refusals.md) | Long fences made a batch's refusals too large to arrive | fixed |
-| [422](bug-422-ignored-signals-end-a-command.md) | A command died of signals that it should have ignored | fixed |
-| [423](bug-423-library-retries-end-early.md) | A gRPC library stopped retrying after its second attempt | fixed |
-| [429](bug-429-interrupted-command-waits-for-nothing.md) | An interrupted command that had sent nothing waited out its timeout | fixed |
-| [430](bug-430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | fixed |
-| [432](bug-432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
-| [433](bug-433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
-| [434](bug-434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
-| [5](bug-05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | fixed in format 10 |
-| [390](bug-390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | fixed in format 9 |
-| [392](bug-392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
-| [431](bug-431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
-| [395](bug-395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
-| [266](bug-266-slow-disk-in-a-bulk-load.md) | A bulk load could take a node with a slow disk past its memory bound | fixed |
-| [396](bug-396-retention-wedges-full-disks.md) | A shorter retention wedged full disks that held segments | fixed |
-| [397](bug-397-import-spends-a-full-followers-reserve.md) | An import used up a full follower's reserve | fixed |
-| [467](bug-467-full-follower-stops-relief.md) | One full disk took the other machines past their memory bound | fixed |
-| [468](bug-468-full-follower-stops-sealing.md) | One full disk of three had every put refused | fixed |
-| [480](bug-480-index-build-stands-still.md) | The index's build stood still on nodes with a small cache | fixed |
-| [481](bug-481-large-values-pass-the-bound.md) | A flood of large values passes the memory bound | partly fixed |
-| [482](bug-482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
-| [506](bug-506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | fixed |
-| [558](bug-558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
-| [559](bug-559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
-| [514](bug-514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | fixed |
-| [399](bug-399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
-| [400](bug-400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
-| [401](bug-401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |
-| [402](bug-402-scattered-damage-stops-a-segment.md) | Damage in three different leaves stopped a whole segment | fixed |
-| [403](bug-403-more-shards-refuse-puts.md) | Raising `--shards` made a healthy cluster refuse puts | fixed |
-| [398](bug-398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
-| [381](bug-381-proxy-swallows-later-writes.md) | A stolen proxy got puts confirmed and not stored | fixed |
-| [388](bug-388-acts-without-an-audit-entry.md) | Some acts left no entry in the audit trail | fixed, and `hold` from format 9 on |
-| [389](bug-389-proxies-blur-the-audit-trail.md) | A proxy hid behind another, and a flood folded the entries of others | fixed |
-| [391](bug-391-callers-use-up-a-proxys-sessions.md) | The callers of one depot used up the sessions of a proxy | fixed |
-| [435](bug-435-retry-off-a-proxy-ends-as-unknown.md) | A retry that left its proxy ended as unknown | fixed |
-| [445](bug-445-one-party-takes-every-place.md) | A burst of range deletes got those of others refused | fixed |
-| [446](bug-446-answer-without-tls.md) | A machine with TLS answered in plain text | fixed |
-| [437](bug-437-refused-range-delete.md) | A refused range delete dropped expired records from a backup | fixed |
-| [438](bug-438-retention-hides-deletes.md) | A refused or cancelled retention hid deletes from a backup | fixed |
-| [439](bug-439-old-backup-drops-expired-records.md) | A backup that `ddb46317` began still dropped expired records | fixed |
-| [440](bug-440-restore-takes-an-earlier-point.md) | A restore took an earlier point unasked | fixed |
-| [441](bug-441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
-| [442](bug-442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
-| [443](bug-443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
-| [447](bug-447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | fixed in format 10 |
-| [362](bug-362-first-feed-stops-at-a-dead-range.md) | A first feed held back all keys behind a dead range | fixed |
-| [371](bug-371-feed-stays-with-a-cut-off-machine.md) | A Python or gRPC feed stayed with a machine or a proxy that was cut off | fixed |
-| [372](bug-372-where-stays-with-a-cut-off-machine.md) | `where` stayed with a machine that was cut off | fixed |
-| [373](bug-373-python-streams-ignore-the-timeout.md) | Python's feeds, counts and exports ignored the timeout, and hung beyond 200 streams | fixed |
-| [374](bug-374-feed-never-ends-with-a-large-cursor.md) | Python's feed never ended once its cursor passed 4 MiB | fixed |
-| [375](bug-375-dead-range-holds-up-async-client.md) | Through one `AsyncClient`, a dead range got a healthy range's puts refused | fixed |
-| [376](bug-376-python-believes-cut-off-machines.md) | With one zone cut off, new Python clients were refused keys that were served | fixed |
-| [377](bug-377-python-put-many-blames-sound-records.md) | One huge value made `put_many` call sound records invalid | fixed |
-| [415](bug-415-clients-trust-a-retired-authority.md) | Running clients went on trusting a retired authority | fixed |
-| [416](bug-416-python-where-outlasts-its-timeout.md) | While a range was down, Python's `where` waited anew for each page | fixed |
-| [448](bug-448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
-| [449](bug-449-seed-ends-in-a-fork.md) | `status` took a transfer of the lead for an election, and a seed's judge allowed no fork | fixed |
-| [505](bug-505-no-fork-advised-while-groups-serve.md) | `status` advised no fork while the groups served | fixed |
-| [509](bug-509-drained-survivor-leaves-a-fork.md) | `fork` can end as unfinished if one of its machines is being drained | fixed |
-| [494](bug-494-overload-is-shed-late.md) | A client takes about five seconds to begin refusing an overload early | open |
-| [495](bug-495-planner-misses-its-earlier-limits.md) | The planner moves more and balances less well than its earlier limits allow | open |
-| [496](bug-496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |
-| [503](bug-503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
-| [504](bug-504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | open |
-| [543](bug-543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | fixed |
-| [544](bug-544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | fixed |
-| [546](bug-546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
-| [554](bug-554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |
-| [300, 301](reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
-| [107](real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
-| [331](bug-331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |
-| [332](bug-332-finished-backup-overwritten.md) | A second run overwrote a finished backup | fixed |
-| [333](bug-333-delete-drops-expired-records.md) | One delete dropped expired records from a backup | fixed |
-| [334](bug-334-shares-of-two-divisions.md) | Shares of different divisions passed for a backup | fixed |
-| [335](bug-335-restore-shares-and-a-prune.md) | The shares of a restore missed records after a prune | fixed |
-| [336](bug-336-follower-and-a-remounted-disk.md) | A follower wrote into a bare mount point | fixed |
-| [337](bug-337-backup-drops-a-given-up-leaf.md) | A backup dropped the records of a leaf that was given up | fixed |
-| [338](bug-338-increment-vouches-for-lost-files.md) | An increment vouched for a backup that lacked a file | fixed |
-| [339](bug-339-advice-to-discard-a-backup.md) | `backup` advised discarding the only copy | fixed |
-| [340](bug-340-restore-at-without-an-end.md) | `restore --at` took later writes from a backup of format 7 | fixed |
-| [341](bug-341-corrected-scan-expires.md) | A scan that was corrected and then expired is restored with its old value | fixed |
-| [342](bug-342-share-restores-into-wrong-cluster.md) | A share of a restore wrote into a cluster with other records | fixed |
-| [343](bug-343-partial-backup-skips-live-ranges.md) | `--partial` left out live ranges | fixed |
-| [344](bug-344-restore-of-a-growing-backup.md) | An interrupted restore of a growing backup was refused | fixed |
-| [345](bug-345-follower-ends-at-a-fault.md) | `--follow` ended at any fault of its bucket | fixed |
-| [346](bug-346-sound-backup-called-damaged.md) | A sound backup was called damaged beside a prune | fixed |
-| [347](bug-347-partial-share-reported-whole.md) | A partial share was reported as a whole backup | fixed |
-| [348](bug-348-backup-over-a-slow-link.md) | A backup failed on a steady link of 20 Mbit/s | fixed |
-| [349](bug-349-mistyped-bucket-setting.md) | `backup` panicked at a mistyped setting of S3 | fixed |
-| [350](bug-350-interrupted-first-feed.md) | After an interrupted first read, the feed missed deletes | fixed |
-| [351](bug-351-cursor-passes-undelivered-lines.md) | `changes` saved its cursor before its lines were safe | fixed |
-| [363](bug-363-edited-export-loses-values.md) | An export with one more column was imported with its values emptied | fixed |
-| [364](bug-364-records-taken-for-a-title.md) | `import` skipped records as a title | fixed |
-| [365](bug-365-utc-plus-one.md) | `--time-zone UTC+1` stored every record two hours late | fixed |
-| [366](bug-366-named-zone-is-ignored.md) | `import` ignored the zone that a time names | fixed |
-| [367](bug-367-records-dated-in-1970.md) | `import` dated day numbers, and milliseconds under `micros`, in 1970 | fixed |
-| [368](bug-368-python-selection.md) | Python's `Selection` was empty at its second use, and read `"17"` as two depots | fixed |
-| [369](bug-369-import-merges-records.md) | `import` merged rounded parcel ids, and a leap second with the one before it | fixed |
-| [370](bug-370-date-as-a-bound.md) | A date as a bound took every later depot | fixed |
-| [377](bug-377-failed-import-denies-its-changes.md) | A failed `import` said that nothing was changed | fixed |
-| [378](bug-378-invented-receipt-refuses-others.md) | One invented receipt got other callers refused | fixed |
-| [379](bug-379-add-only-role-deletes.md) | An add-only role could send a delete | fixed |
-| [380](bug-380-empty-variable-cancels-the-file.md) | An empty variable cancelled `tls` or `cluster-id` in the settings file | fixed |
-| [382](bug-382-two-commands-on-one-authority.md) | Two `cert` commands at once could destroy the authority's key | fixed |
-| [383](bug-383-small-requests-stall-a-machine.md) | One scanner's fills or feed requests stalled whole machines | partly fixed |
-| [384](bug-384-count-freezes-the-gateway.md) | A reader's counts froze the gateway | fixed |
-| [385](bug-385-requests-pass-the-memory-bound.md) | Cursors, lists of depots and replies to `where` passed the memory bound | fixed |
-| [386](bug-386-connection-outlives-its-intermediate.md) | Connections outlived an expired intermediate | fixed |
-| [387](bug-387-exported-text-becomes-formulas.md) | `scan --csv` turned users' text into formulas | fixed |
-| [393](bug-393-endless-retention.md) | One roster entry crashed every machine, at every start | fixed |
-| [394](bug-394-index-build-fills-memory.md) | Building the parcel index made every group refuse puts | fixed |
-| [404](bug-404-empty-leaver-is-ready.md) | `/readyz` said 200 of an empty voter that was being drained | fixed |
-| [405](bug-405-statefulset-update-stops-two.md) | An update of the StatefulSet stopped a second machine | fixed |
-| [406](bug-406-adding-machines-pages.md) | Adding machines paged for refused keys | fixed |
-| [407](bug-407-drains-at-once-pass-the-guard.md) | Drains that began together passed the guard on zones | fixed |
-| [408](bug-408-finalize-overlooks-callers.md) | `finalize` overlooks callers that it shuts out | fixed |
-| [409](bug-409-advice-that-does-not-help.md) | Three messages gave advice that did not help | fixed |
-| [410](bug-410-misspelt-variable-is-ignored.md) | A misspelt variable was ignored | fixed |
-| [414](bug-414-standing-aside-fails-livez.md) | A machine that stood aside failed `/livez` | fixed |
-| [417](bug-417-records-left-in-tmpdir.md) | A killed prune or restore left records in `TMPDIR` | fixed |
-| [418](bug-418-finalize-beside-the-last-release.md) | `finalize` split a cluster that still had machines of `ddb46317` | fixed |
-| [419](bug-419-import-ignores-edits-beside-hex.md) | `import` ignored edits beside `key_hex` and `value_hex` | fixed |
-| [420](bug-420-import-drops-nulls.md) | `--extra-fields keep` dropped fields that were null | fixed |
-| [421](bug-421-long-pipe-is-imported-unvalidated.md) | A long pipe was imported before its bad line was met | fixed |
-| [424](bug-424-feed-tears-a-line.md) | An interrupted `changes` left half a line | fixed |
-| [425](bug-425-spreadsheet-changes-an-export.md) | An export that a spreadsheet had only opened and saved came back changed | fixed |
-| [426](bug-426-import-misreads-joined-files.md) | `import` misread joined files, padded headers and rounded numbers in JSON | fixed |
-| [427](bug-427-two-feeds-share-a-cursor.md) | Two runs of `changes` could share a cursor | fixed |
-| [428](bug-428-fork-beside-an-earlier-release.md) | `fork` stopped halfway at a survivor of the earlier release | fixed |
-| [444](bug-444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
-| [455](bug-455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
-| [456](bug-456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | fixed, but for the fault model |
-| [458](bug-458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
-| [466](bug-466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
-| [471](bug-471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |
-| [472](bug-472-restarting-survivor-is-given-up.md) | The advised command gave up a restarting survivor at once | fixed |
-| [473](bug-473-second-fork-is-refused.md) | A second fork refused a survivor that had not heard the first one end | fixed |
-| [474](bug-474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | open |
-| [475](bug-475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
-| [493](bug-493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
-| [500](bug-500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
-| [457](bug-457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
-| [459](bug-459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
-| [476](bug-476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed |
-| [512](bug-512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | fixed |
-| [485](bug-485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
-| [507](keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
-| [520](bug-520-recovery-waits-at-each-damaged-place.md) | A recovery waited three seconds at each damaged place | fixed |
-| [521](bug-521-open-recovery-enrols-nobody.md) | Only a fork could finish a recovery, with six of seven machines up | fixed |
-| [524](bug-524-stale-group-hides-anothers-records.md) | A scan missed a key that was put after the parcel index was turned off | fixed |
-| [508](bug-508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | partly fixed |
-| [460](bug-460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
-| [461](bug-461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
-| [462](bug-462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |
-| [463](bug-463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
-| [464](bug-464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
-| [477](bug-477-restore-from-s3-hangs.md) | A restore from S3 hung if the backup had many increments | fixed |
-| [486](bug-486-more-times-as-bounds.md) | `delete --to now` emptied every later depot | fixed |
-| [487](bug-487-wild-time-has-no-depot.md) | `count --by depot` left out a scan with a wild time | fixed |
-| [488](bug-488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
-| [489](bug-489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
-| [513](bug-513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | fixed |
-| [478](bug-478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
-| [515](bug-515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
-| [490](bug-490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed, but for one very large value |
-| [522](bug-522-shards-hide-a-range-delete.md) | With shards, an increment missed a range delete | fixed |
-| [523](bug-523-lifted-retention-hides-deletes.md) | After a retention was lifted, deletes of some live scans missed the backup | fixed |
-| [531](bug-531-retention-ends-after-a-leap.md) | After a recovery, a change of the retention hid deletes from a backup | fixed |
-| [532](bug-532-ended-retention-hides-deletes.md) | A retention that had long ended, or was refused, hid deletes from a backup | fixed |
-| [533](bug-533-merged-scan-stays.md) | A scan that was merged back and deleted stayed in the backup | fixed |
-| [534](bug-534-follower-asks-a-drained-machine.md) | A following backup failed every other pass once its first machines had gone | fixed |
-| [535](bug-535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed |
-| [536](bug-536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
-| [538](bug-538-links-repeat-every-depot.md) | Under a retention, every link of a backup had a range for each depot | fixed |
-| [539](bug-539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |
-| [540](bug-540-notes-outgrow-their-bounds.md) | Notes of removals could outgrow a node's memory and a full disk's reserve | fixed |
-| [541](bug-541-delete-during-the-changeover.md) | A backup missed a delete just before it copied what a retention had left | fixed from format 9 on |
-| [550](bug-550-damaged-leaf-holds-back-a-backup.md) | One damaged leaf kept a continued backup from saving the keys after it | fixed |
-| [551](bug-551-kept-replica-with-a-damaged-page.md) | `remains --save` left out the sound pages of a kept replica's damaged leaf | fixed |
-| [542](bug-542-partial-backup-skips-a-segment.md) | One damaged leaf made a partial backup leave out its whole segment | fixed |
-| [465](bug-465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
-| [501](bug-501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
-| [510](bug-510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
-| [511](bug-511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
-| [528](bug-528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
-| [529](bug-529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
-| [530](bug-530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
-| [537](bug-537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |
-| [516](bug-516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | fixed |
-| [517](bug-517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | fixed |
-| [518](bug-518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
-| [519](bug-519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |
-| [525](bug-525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
-| [526](bug-526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
-| [527](bug-527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
-| [547](bug-547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |
-| [552](bug-552-status-overlooks-an-interrupted-finalize.md) | `status` said that all was well after an interrupted finalize | fixed |
-| [553](bug-553-old-release-is-taken-for-a-partition.md) | `status` blamed the network for a machine of the last release | fixed |
-| [555](bug-555-unanswered-greeting.md) | A cut during a greeting parted two machines for good | fixed |
-| [556](bug-556-feed-stops-within-a-replaced-range.md) | A feed that stopped within a replaced range lost records from its copy | fixed |
-| [557](bug-557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |
-| [548](bug-548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
-| [549](bug-549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
-| [566](bug-566-activation-recorded-before-the-seal.md) | A machine that was not sealed recorded an activation | fixed |
-| [567](bug-567-lagging-member-taken-for-another-history.md) | A member that has lagged since a `vouch` is taken for another history | open |
-| [560](bug-560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |
-| [561](bug-561-image-from-just-after-a-vouch.md) | A replica from just after a `vouch` waited for ever | partly fixed |
-| [562](bug-562-outage-hides-the-keys-after-damage.md) | After an outage, two damaged leaves kept a following backup from saving the keys after them | fixed |
-| [563](bug-563-increment-gives-up-within-damage.md) | `backup --incremental` never got past a long run of damaged leaves | fixed |
-| [564](bug-564-greeting-shares-the-dials-deadline.md) | Without TLS, machines over about 1.25 s apart never linked | fixed |
-| [565](bug-565-old-reader-misses-a-delete.md) | During an upgrade, a feed missed a delete for good | fixed |
-| [569](bug-569-shards-keep-uneven-seats.md) | After a repair, one shard kept a seat too many and another one too few | fixed in format 9 |
-| [570](bug-570-increment-stops-among-dead-ranges.md) | `backup --incremental` never got past a long run of ranges that were down | fixed |
-| [571](bug-571-increment-outlasts-a-flapping-machine.md) | `backup --incremental` did not end while a machine came and went | fixed |
-| [568](bug-568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | fixed |
+[Each bug](bugs/README.md) has a file of its own, with its cause, its fix and how it was found.

@@ -71,6 +71,6 @@ An operation cost 8.5 µs, which left 0.3 of the 8 cores idle. The disk's thread
 
 ## Guided builds
 
-`tools/build-guided` records a profile under the standard workload, an import, a backup and a check, and builds again with it. With one shard, the same source peaked at 942,000 a second without the profile and 1,128,000 with it, in one pair of runs. Earlier pairs used 2 to 16% less processor time.
+`tools/release/build-guided` records a profile under the standard workload, an import, a backup and a check, and builds again with it. With one shard, the same source peaked at 942,000 a second without the profile and 1,128,000 with it, in one pair of runs. Earlier pairs used 2 to 16% less processor time.
 `49cb1986` served 1,075,000 in that sitting. It had link-time optimisation, which is worth about 4%, so **the unguided build may have become slower than the release.** That needs more runs, with the profile `dist`.
-We ran it only with the profile `release`, and did not time the commands that it does not train, such as a restore or gRPC. So the packages are not built that way by default.
+We ran it only with the profile `release`. The packages were not built that way [until later](fewer-moves.md#guided-builds).

@@ -61,7 +61,7 @@ In 17 s of a bulk load of tiny leaves into three nodes of one shard, crowded, th
 
 ## The figures
 
-`tools/measure-size`, with four shards a node. In the first two columns, three nodes and the generator had 16 of an idle machine's 32 virtual cores, with files in memory, while another cluster used the rest.
+`tools/measure/size`, with four shards a node. In the first two columns, three nodes and the generator had 16 of an idle machine's 32 virtual cores, with files in memory, while another cluster used the rest.
 That is fewer cores than threads, so the turns include waits for one. Those builds lack the changes to rows, unsealed leaves and followers.
 
 | | 18.9 million records, `--leaf-records 2` | 46 million scans, 10 GB | The same on one node, crowded, with a small file cache |
@@ -77,9 +77,9 @@ The lookup's figure is a mean, and some directories were in the system's cache. 
 With all the changes, one crowded node took the 18.9 million records in 362 s, and peaked at **483 MiB**. It answered 1.1 s after a `kill -9`, with 172 MiB, and `check` took 3.3 s.
 Its longest turns were **374 ms** in the load and **111** in the restart, while the machine's load passed 200, and then 25 in `check` and 11 in a range delete. We did not run three such nodes again at that size.
 
-**Sent again.** `tools/measure-repair` now has a refill with no fault to compare with, which sent 1,552 and 1,553 MB. Killing the receiver added 35 and 8 MB, pausing it 16, and killing a source 3.
+**Sent again.** `tools/measure/repair` now has a refill with no fault to compare with, which sent 1,552 and 1,553 MB. Killing the receiver added 35 and 8 MB, pausing it 16, and killing a source 3.
 
-**The soak.** `tools/soak --minutes 21 --leaf-records 2 --rate 5000 --cache-mb 32 --kill-every 90`, crowded and with files in memory, made 20 turnovers. From the second minute on, samples a minute apart had 107 to 130 MB of memory,
+**The soak.** `tools/measure/soak --minutes 21 --leaf-records 2 --rate 5000 --cache-mb 32 --kill-every 90`, crowded and with files in memory, made 20 turnovers. From the second minute on, samples a minute apart had 107 to 130 MB of memory,
 90 to 115 MB of disk and at most 1,036 open files. The tree was sound, but 3.5% of the requests failed, nearly all unsent.
 With `--rate 2000 --clients 200`, memory stayed within 67 to 76 MB and open files within 234. The disk reached 67 MB by the seventh minute and ended at 69. **2,308 requests failed unsent, all in the first 30 s,** before any kill or expiry, and none in the 20 turnovers.
 The nodes' threads waited for a core three to four times as long as they ran. We take that for the cause, and still have no soak on an idle machine to show it.

@@ -5,7 +5,7 @@ with a load of 80 to 100, at a higher priority than its other work, with files i
 
 ## The tail of an overload
 
-Twelve nodes on two cores served about 300,000 requests a second, and `tools/overload` offered them seven to nine times that, for 10 s. The generator's twelve cores could not offer more.
+Twelve nodes on two cores served about 300,000 requests a second, and `tools/measure/overload` offered them seven to nine times that, for 10 s. The generator's twelve cores could not offer more.
 We logged each slow operation's wait in the queue and its time in flight. Nearly all were sent in the first half second, and were slow in flight.
 
 - **Each new client had about 3,300 requests forwarded,** where a few hundred answers would have taught it every route. The window for keys without a route began at 1,024, and one quick answer frees the places of all that it has overtaken.

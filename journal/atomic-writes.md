@@ -56,8 +56,26 @@ These are six runs of 4 s each, on three nodes of one quiet computer with 32 cor
 | 10,000 | 2,048 | 32,700 to 47,900 | 32 to 45 ms | 300 to 920 ms |
 | 1,000,000 | 2,048 | 32,700 to 45,800 | 37 to 55 ms | 130 to 180 ms |
 
-**The aim was 50,000, and no run reached it.** On a crowded computer we had measured half of that, and wrongly put the whole difference down to the crowding.
+**The aim was 50,000, and none of those runs reached it.** On a crowded computer we had measured half of that, and wrongly put the whole difference down to the crowding.
 A profile there gave the leader 35 µs for a write, and a follower 19 µs. Of the leader's time, 37% was searching and copying records, 21% was ordered maps and their keys, and 9% was allocation. The maps are the notes of deletes, and the keys of unapplied writes.
+
+A second profile gave the notes of deletes 36% of the leader's time and the unapplied writes 24%. Nearly all of that was comparing keys, each of which lay behind two pointers, since every key of a table is too long to be inline.
+These are two runs each on a crowded computer, with the time of all three nodes for one write:
+
+| Change | µs before; after |
+|---|---|
+| A long key is one allocation, a delete of a key with no note searches once, and unapplied keys are listed by offset | 35.7, 35.4; 33.6, 33.6 |
+| With that, the oldest notes go in one pass and with no search | 34.6, 32.6; 26.9, 25.8 |
+
+On the quiet computer, in six rounds of 4 s that took turns, these were the thousands of writes a second with 2,048 under way:
+
+| | Rounds | Median |
+|---|---|---|
+| Before, 10,000 parcels | 49, 39, 29, 34, 42, 42 | 41 |
+| After | 63, 43, 48, 55, 49, 37 | 48 |
+| After, 1,000,000 parcels | 65, 35, 59, 53, 65, 52 | 56 |
+
+So 50,000 is now reached in 7 runs of 12, without link-time optimisation. The second round had time stolen.
 
 On that crowded computer, one write of three keys took 2 ms from Python and 3.5 ms over gRPC, which was no longer than a put. One of 1,000 keys and 500 KB took 18 and 35 ms.
 

@@ -1,6 +1,6 @@
 # Back pressure that keeps batches whole
 
-*The window that this entry describes has since been [taken out](bug-60-window-and-slow-disks.md). The backlog and the machines' refusals remain.*
+*The window that this entry describes has since been [taken out](bugs/60-window-and-slow-disks.md). The backlog and the machines' refusals remain.*
 
 **The problem.** Offered more than it could serve, a cluster answered late and refused little. An outside review offered 900,000 operations a second to three nodes, from scanners with
 connections of their own: 400,000 were served, none was refused early, and the median request timed out. Our own first run (three nodes on two cores, 40 pipelined clients, ten times the peak) served 74% of the
@@ -42,7 +42,7 @@ These runs are single ones, of 7 s, on a shared box, with 40 pipelined clients. 
 
 ## Figures
 
-`tools/overload`, on a quiet 32-core EPYC, with the nodes on 4 cores and the generator on the rest. The build had no LTO, and had right edges gathered. Each is one run of 10 s from new clients.
+`tools/measure/overload`, on a quiet 32-core EPYC, with the nodes on 4 cores and the generator on the rest. The build had no LTO, and had right edges gathered. Each is one run of 10 s from new clients.
 Every answer was checked and none was wrong. There was no election, and every failure was a clean refusal. The floor was still 32.
 
 | | Peak | Served at 2, 4 and 10 times that | p99 of those, ms | Hops | Normal after, s |

@@ -14,8 +14,8 @@ open loop, every answer checked. Each run has a fresh cluster, 2 s of warm-up at
 The programs took turns, three times over, and each round ended with the echo.
 
 ```sh
-tools/measure --program OLD --generator NEW -- --clients 9000 --rate 150000 --duration 5s    # this has no warm-up
-tools/measure --program OLD --generator NEW -- --clients 9000 --connections 12 --rate 500000 --duration 5s
+tools/measure/load --program OLD --generator NEW -- --clients 9000 --rate 150000 --duration 5s    # this has no warm-up
+tools/measure/load --program OLD --generator NEW -- --clients 9000 --connections 12 --rate 500000 --duration 5s
 ```
 
 ## All runs

@@ -18,7 +18,7 @@ As a library it starts once their metadata is ready.
 
 Each is one run. The long builds use one or two cores for most of their time, so they ran beside the others.
 
-The peak is `tools/measure -- --clients 9000 --preload 1000000 --duration 8s --rate 1600000 --connections 14`, with the profiles taking turns. No answer was wrong.
+The peak is `tools/measure/load -- --clients 9000 --preload 1000000 --duration 8s --rate 1600000 --connections 14`, with the profiles taking turns. No answer was wrong.
 In the first sitting all had the generator of `49cb1986`, and in the last round the host withheld about 20 processor-seconds from each. In the second, each had its own generator, and both were of one source.
 
 | Thousands a second | Runs | Mean |
@@ -69,3 +69,23 @@ The source of `8de2145d` passed in 264 s, from a fresh clone on an idle computer
 
 `./test` had also failed with `RUST_BACKTRACE=1`, and CI had not. One test measures the memory of its whole process, into which, we think, another test's backtrace loaded the debug information, and CI built without any.
 That test now runs itself again in a process of its own. CI builds as a user does, and sets the variable.
+
+## All of CI
+
+`./test --all` had grown to 29.3 minutes, against a limit of 30. The tests that compute took about 11, with 7,650 processor-seconds in the simulator's tests and 6,640 in its sweeps of seeds.
+The six phases after them took about 15 one after another, on mostly idle cores.
+
+| Option | Verdict |
+|---|---|
+| Build the simulator at `opt-level = 3`, in a profile of its own | Built and dropped. Twelve seeds took 35 processor-seconds in place of 46, in one run on a busy computer, and the second build took 1,500. We had guessed twice the speed, since many small functions were not inlined |
+| Mend its hot spots | It has none. In profiles of the seeds and of each sweep, `memmove` took up to 10%, and nothing else over 5% |
+| Raise the level of the whole debug build | Not tried. It lengthens `./test`, and some known issues need slow nodes |
+| Run the sweeps beside the later phases | Chosen. They have the idle scheduling class and a third of the cores, so a test on real time takes a core from them at once. They get all cores before the disaster, which waits for them |
+| Join the light phases | Chosen. Shards share one with the upgrades, and torture one with the audit. Each is lighter than the phase on real time |
+| Lower the simulator's priority | Chosen, but not measured. The builds of the last release and of the packages are long chains, which had to share each core with its threads |
+
+Only the test programs are given the idle class. A starved Cargo would hold the lock of the build directory, for which every other stage waits.
+
+In one run on an idle 32-core EPYC, the two joined phases took 158 and 131 s beside the sweeps, where the four had taken about nine minutes. The sweeps got 8.4 cores on average, and were stopped after 400 s.
+All other stages passed but the audit's story `lost-answers`, which could not lose an answer in any of its ten turns. The same program lost all ten on another computer, at a load average of 190.
+So we doubt that the shared cores were the cause, and suspect that `nft`, whose failure the rig ignores, did not work on the first. We did not check that.

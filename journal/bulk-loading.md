@@ -29,7 +29,7 @@ stored and another begins, which bounds the temporary files at 4 GiB. A later se
 
 ## Figures
 
-These are thousands of records a second from `tools/measure-bulk`: 3 million records, three nodes on 8 cores, and every record compared afterwards.
+These are thousands of records a second from `tools/measure/bulk`: 3 million records, three nodes on 8 cores, and every record compared afterwards.
 
 | | Sorted | Shuffled | `restore` |
 |---|---|---|---|

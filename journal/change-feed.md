@@ -74,7 +74,7 @@ A machine with a replica of a dead group named only one leaf in its refusal, so 
 
 ## What it costs
 
-`tools/measure-feed` ran `7de6073a` on three nodes with 8 cores of a quiet machine with 32, at 500,000 pipelined operations a second. Both runs of each case are shown, and each was timed for 7 s.
+`tools/measure/feed` ran `7de6073a` on three nodes with 8 cores of a quiet machine with 32, at 500,000 pipelined operations a second. Both runs of each case are shown, and each was timed for 7 s.
 Every reader is a `changes --follow --json` of one depot, with its cursor in memory. One reader of the busiest depot is timed, from the exit of a `put` to its line. Nothing checks that the others keep up.
 
 | | No reader | One | 1,000 |

@@ -99,5 +99,5 @@ A client's routes stay at 16,384. In a million reads of a month's extents, nine 
 
 ## The figures that the manual gave at `e06e3247`
 
-`tools/measure-check`, one run each. With 3.1 million leaves on each of three nodes and files in memory, a check took 5.3 s on 8 cores. On 16 busy cores and a disk, 9.45 million records in leaves of at most two took 27 s
+`tools/measure/check`, one run each. With 3.1 million leaves on each of three nodes and files in memory, a check took 5.3 s on 8 cores. On 16 busy cores and a disk, 9.45 million records in leaves of at most two took 27 s
 once most were sealed. 43,000 leaves took 1.5 s on 30 nodes, and 1.4 s on 450.

@@ -35,7 +35,7 @@ are in fact wrong, it would remove everything.
 ## What went wrong
 
 The first version checked only the earliest wall clock of the group against the anchor. With jumps of all clocks added to the seeds, 5 of 600 lost a record early
-([bugs.md](bugs.md)). A majority of the clocks must now agree with the elapsed time.
+([bugs.md](bugs/unnumbered.md)). A majority of the clocks must now agree with the elapsed time.
 
 The guard also blunted an older test, which checks that a saved retention is not obeyed after a restart. Its key grew old during an outage, which no longer counts.
 The test now lets 45 s pass after the restart, where it had 10.

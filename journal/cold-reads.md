@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every run of over 40 s passed 10 ms, and [at full size](where-the-time-goes.md) the readers took 9 of the nodes' 52 cores. `tools/measure-age` shows why. In the standard workload 7% of the operations read a record of any age,
+Every run of over 40 s passed 10 ms, and [at full size](where-the-time-goes.md) the readers took 9 of the nodes' 52 cores. `tools/measure/age` shows why. In the standard workload 7% of the operations read a record of any age,
 and one insert in a hundred is late. So a leaf comes to have 2.5 late records, each in a page of its own, and a cold read took all of those and unpacked the whole leaf. It then pushed another leaf out of the cache.
 
 The floor is what the kernel needs. These are one run each of 2,048 reads from Python, on a busy Xeon, in µs of processor time for a read:

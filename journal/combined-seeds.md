@@ -6,11 +6,11 @@ We took each fix out again, and ran the 60 seeds that CI runs. With all fixes, t
 
 | Without the fix of | Seeds that fail | One of them shows |
 |---|---|---|
-| [352](bug-352-cut-off-group-expires.md) | 2 | A confirmed record is gone |
-| [353](bug-353-index-swept-before-its-records.md) | 4 | A whole answer lacks a scan |
-| [354](bug-354-leaves-taken-back-unindexed.md) | 1 | The same |
-| [355](bug-355-entries-become-records.md) | 13 | A key that nobody wrote |
-| [356](bug-356-blocked-index-hides-records.md) | 25 | A confirmed record is gone |
+| [352](bugs/352-cut-off-group-expires.md) | 2 | A confirmed record is gone |
+| [353](bugs/353-index-swept-before-its-records.md) | 4 | A whole answer lacks a scan |
+| [354](bugs/354-leaves-taken-back-unindexed.md) | 1 | The same |
+| [355](bugs/355-entries-become-records.md) | 13 | A key that nobody wrote |
+| [356](bugs/356-blocked-index-hides-records.md) | 25 | A confirmed record is gone |
 
 They give up no damaged leaf, so they cannot find bug 357.
 

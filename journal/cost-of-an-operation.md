@@ -42,6 +42,6 @@ a search of one visits several records. That is 500 instructions and many cache 
 
 ## The peak did not follow
 
-On a quiet 32-core EPYC, three nodes on 8 cores were offered 1,600,000 operations a second for 6 s, with `tools/measure`. `53923e61` served 861,000 at 5.6 µs, in one run. `23a3ddfd`, which has these changes and many others, served 528,000,
+On a quiet 32-core EPYC, three nodes on 8 cores were offered 1,600,000 operations a second for 6 s, with `tools/measure/load`. `53923e61` served 861,000 at 5.6 µs, in one run. `23a3ddfd`, which has these changes and many others, served 528,000,
 812,000 and 942,000, at 8.1, 5.8 and 5.3 µs. The goal was 1.6 times, so it is missed, and these changes were never timed alone on real nodes. The worse runs had more hops (1.28, 1.09 and 1.004 a request) and more handoffs (157, 154 and 104, against 95).
 So we suspect placement and routing under overload more than the cost of an operation. That was not tested.

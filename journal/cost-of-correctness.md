@@ -1,10 +1,10 @@
 # What the fixes of the numbered bugs cost
 
-Each bug's own file, listed in [the index](README.md#the-numbered-bugs), says what its fix cost. This page has what they cost together.
+Each bug's own file, listed in [the index](bugs/README.md), says what its fix cost. This page has what they cost together.
 
 ## Speed
 
-`tools/targets --rounds 1 busy failover` ran alternately on `61b4a9f`, which has none of the fixes, and on `cf6e2f6`, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+`tools/measure/targets --rounds 1 busy failover` ran alternately on `61b4a9f`, which has none of the fixes, and on `cf6e2f6`, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
 Every run is here, in order. No answer was wrong, and no request failed except in the search for the peak. The old build ran without a watermark and the new one with it, as each does by default.
 We did not separate that second sync from the other changes.
 
@@ -73,7 +73,7 @@ The p99 of the heavy loads and the stall after a freeze vary so much between run
 
 Not measured is the cost of dispersing a light load over several groups (bug 66).
 In an overload, a request that is served now waits behind all that its clients have in flight: 1.6 s in one simulated case, where it waited 25 ms (bug 60).
-The same fix caused [bug 89](bug-89-queues-that-outlast-the-timeout.md), which is only partly fixed. Three overloaded nodes on a crowded core serve 2,100 to 7,300 operations a second, averaged over a run, with spells of almost none. They served a steady 6,800.
+The same fix caused [bug 89](bugs/89-queues-that-outlast-the-timeout.md), which is only partly fixed. Three overloaded nodes on a crowded core serve 2,100 to 7,300 operations a second, averaged over a run, with spells of almost none. They served a steady 6,800.
 
 ## Availability
 

@@ -2,7 +2,7 @@
 
 ## Up to `e3f58cd4`
 
-We timed `ddb46317` and `e3f58cd4` alternately with `tools/measure`, for 10 s a load, with three nodes on eight cores of an idle 32-core computer. Each used its own generator. The third run of the later commit could not start, since a port was taken. Times are in ms.
+We timed `ddb46317` and `e3f58cd4` alternately with `tools/measure/load`, for 10 s a load, with three nodes on eight cores of an idle 32-core computer. Each used its own generator. The third run of the later commit could not start, since a port was taken. Times are in ms.
 
 | Load | Figure | `ddb46317` | `e3f58cd4` |
 |---|---|---|---|
@@ -23,11 +23,11 @@ The likely cause is the watermark's sync before each confirmation, which fixed b
 We timed `ddb46317` and `5cb3a07e` in the same way, three times each with no warm-up, on an idle 32-core AMD EPYC virtual machine. Both were built with 16 codegen units, and without LTO or debug information. Every load of every run had ports of its own, below the ephemeral range, and all six runs ended.
 
 ```sh
-tools/measure -- --clients 9000 --preload 1000000 --connections 14 --rate 1600000 --duration 10s
-tools/measure -- --clients 9000 --preload 1000000 --connections 14 --rate 500000 --duration 10s
-tools/measure --secure -- --clients 9000 --preload 1000000 --rate 100000 --duration 10s
-tools/measure -- --clients 1 --rate 300 --mix 100/0/0 --duration 10s
-tools/measure-bulk --records 3000000
+tools/measure/load -- --clients 9000 --preload 1000000 --connections 14 --rate 1600000 --duration 10s
+tools/measure/load -- --clients 9000 --preload 1000000 --connections 14 --rate 500000 --duration 10s
+tools/measure/load --secure -- --clients 9000 --preload 1000000 --rate 100000 --duration 10s
+tools/measure/load -- --clients 1 --rate 300 --mix 100/0/0 --duration 10s
+tools/measure/bulk --records 3000000
 ```
 
 No answer or record was wrong. Requests failed only at the peak, where more is offered than can be served. The runs are in order, and a p99 is that of the slowest kind of operation.
@@ -74,7 +74,7 @@ The manual had a p99 of 6 to 7 ms with TLS, from `698f49ec` with LTO in runs of 
 
 ## Up to `d85b7810`
 
-We timed `ddb46317` and `d85b7810` alternately, three times each, with the build settings, the kind of computer and the four `tools/measure` commands of the previous section. We did not time bulk loads again. Each commit used its own generator, and the later one counts an answer that comes after its timeout as a failure (bug 465).
+We timed `ddb46317` and `d85b7810` alternately, three times each, with the build settings, the kind of computer and the four `tools/measure/load` commands of the previous section. We did not time bulk loads again. Each commit used its own generator, and the later one counts an answer that comes after its timeout as a failure (bug 465).
 
 All six runs ended, and no answer was wrong. Requests failed only at the peak.
 

@@ -35,7 +35,7 @@ A test of the CSV found that our last time of a scan was a second beyond what th
 
 ## What it costs
 
-One run of `tools/measure-queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. The values are not text. Times are in seconds.
+One run of `tools/measure/queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. The values are not text. Times are in seconds.
 
 | Records | `count` | `--by hour` | `scan --csv` | The same, a range at a time | `scan --json` | `changes --json` | Python's count | Python's export of a twentieth |
 |---|---|---|---|---|---|---|---|---|

@@ -1,10 +1,10 @@
 # Hundreds of nodes on one box, while the cluster changes
 
-These runs of `tools/scale` were on a quiet 32-core EPYC with a real disk, built with 16 code generation units. Each is one run, and no answer was wrong. The first two sections show the problem, which was bug 202. The rest says what caused it, and what was changed.
+These runs of `tools/measure/scale` were on a quiet 32-core EPYC with a real disk, built with 16 code generation units. Each is one run, and no answer was wrong. The first two sections show the problem, which was bug 202. The rest says what caused it, and what was changed.
 
 ## 300 nodes on 22 cores, at 500,000 pipelined requests a second
 
-`tools/scale --nodes 300 --usual-leaves --records 1000000 --server-cores 0-21 --client-cores 22-31 --rate 500000 --clients 9000 --connections 10 --seconds 20 fill load grow drain`, at `c39fcb38`.
+`tools/measure/scale --nodes 300 --usual-leaves --records 1000000 --server-cores 0-21 --client-cores 22-31 --rate 500000 --clients 9000 --connections 10 --seconds 20 fill load grow drain`, at `c39fcb38`.
 
 | Step | Failed | p99 of each 10 s, ms | Longest stall, ms | Target |
 |---|---|---|---|---|
@@ -67,7 +67,7 @@ We did not pace growth by the clients' latency. It would have made the same work
 
 ## Afterwards
 
-These are single runs on the quiet computer, with the first command above and `--seconds 26`, and with `tools/scale --nodes 1000 --server-cores 0-27 --client-cores 28-31 --seconds 10 fill load kill rest idle check`. No answer was wrong, and `check` found a sound tree of depth 4.
+These are single runs on the quiet computer, with the first command above and `--seconds 26`, and with `tools/measure/scale --nodes 1000 --server-cores 0-27 --client-cores 28-31 --seconds 10 fill load kill rest idle check`. No answer was wrong, and `check` found a sound tree of depth 4.
 
 | Step | Failed | Longest stall, ms | p99, ms | The generator's own lag at p99, ms | Cores |
 |---|---|---|---|---|---|

@@ -2,9 +2,9 @@
 
 ## The problem
 
-A deadline is a stamp and a *run*, which names one moment on one process's monotonic clock ([bug 525](bug-525-lagging-leader-takes-late-writes.md)). That had two faults.
+A deadline is a stamp and a *run*, which names one moment on one process's monotonic clock ([bug 525](bugs/525-lagging-leader-takes-late-writes.md)). That had two faults.
 
-- Only machines that exchange heartbeats had a bound on each other's clocks. Behind a balancer, a stamp came from any machine, so leaders refused sound writes ([bug 568](bug-568-new-connection-lapses-writes.md)).
+- Only machines that exchange heartbeats had a bound on each other's clocks. Behind a balancer, a stamp came from any machine, so leaders refused sound writes ([bug 568](bugs/568-new-connection-lapses-writes.md)).
 - A monotonic clock stands still during a suspension. With a proxy and all machines suspended for seven seconds, a put that had ended as unknown replaced a confirmed one. A reading of the manual's caveats found that.
 
 ## Any machine

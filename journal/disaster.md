@@ -12,7 +12,7 @@ where processor time is free (`crates/sim/tests/sim/disaster.rs`). There the old
 
 1. **Nearly every machine surveyed every group**, and began again for each dead group that it met. On 1,000 processes, 383 of the 602 spared ones did. The box had 261,000
    TCP sockets, and 2% of its time was idle.
-2. **Three machines in the zone that was cut off could refuse a healthy range** between them. That is [a bug](bugs.md), and has nothing to do with speed.
+2. **Three machines in the zone that was cut off could refuse a healthy range** between them. That is [a bug](bugs/unnumbered.md), and has nothing to do with speed.
 3. **The lost groups have more than their share of the load**, since the test kills the fullest on purpose. A fifth of the groups had 43% of the requests in the simulator, and a third
    and two thirds in the two last runs on 1,000 processes. And a scanner that waits for a refusal cannot send its next request.
 
@@ -75,7 +75,7 @@ The brake is that of `53923e61`. We did not find why the disaster passed there.
 
 One run in CI failed with four writes that were "turned away", with 13 ms of their 300 left, because "the request's time ran out during the search". We first put that down to a dead range that held up a healthy one.
 
-The judge was out of date. It took a request for timed out only if it had under a millisecond left. Since the fix of [bug 303](bug-303-last-attempt-is-unanswered.md), a machine gets nine tenths of a write's timeout, and the client then refuses the write and does not leave it in doubt.
+The judge was out of date. It took a request for timed out only if it had under a millisecond left. Since the fix of [bug 303](bugs/303-last-attempt-is-unanswered.md), a machine gets nine tenths of a write's timeout, and the client then refuses the write and does not leave it in doubt.
 The judge now also counts a write as timed out if it ends in its last tenth, and no machine has said anything but `BUSY`. The earlier client kept such a write until its deadline, so the same requests are judged as before that fix.
 
 ## The last refusals came from machines that were cut off

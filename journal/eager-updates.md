@@ -7,7 +7,7 @@
 machine that holds a copy, and answers when all have acknowledged. We made it as good as we could: reads go on, no lock is taken along the path, and a post still
 carries all the splits since the last.
 
-**Measured** with `tools/scale --seconds 6 storm peak`: one hot edge, and 2,000 clients that enter at every machine, so that every machine holds the hot node. The
+**Measured** with `tools/measure/scale --seconds 6 storm peak`: one hot edge, and 2,000 clients that enter at every machine, so that every machine holds the hot node. The
 storm offers 5,000 operations a second, and the peak more than can be taken. One run each, on 16 cores of a busy box, which is too few for 1,000 nodes.
 
 | Machines | Messages for each split in the storm, lazy | eager | From the busiest machine, a second, lazy | eager | Peak operations a second, lazy | eager |

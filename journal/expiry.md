@@ -22,7 +22,7 @@ less than writing them, and must leave nothing behind. One design was built. The
 ## What went wrong
 
 Interior nodes filled up with pieces of one fact and stopped merging, and mending could apply the wrong cure to a leaf that
-had widened. The first is in [bugs.md](bugs.md); the second was found by reading. One test on real processes was itself wrong: it deleted the depots
+had widened. The first is in [bugs.md](bugs/unnumbered.md); the second was found by reading. One test on real processes was itself wrong: it deleted the depots
 that its scanners were reading back. They now work beside the deleted range.
 
 ## Would the tests notice?
@@ -54,4 +54,4 @@ millions of timeouts, no wrong answer and a sound tree. At 20,000 there was no e
 Leaves are flat from the first turnover. With the small cache, memory took eight turnovers to level off, and ended higher
 than with the large one. We have not found out why. The generator's own memory stays flat, but for the histograms of its report.
 
-`tools/soak soak.csv` runs the hour, and `tools/plot-soak soak.csv soak.png` draws it.
+`tools/measure/soak soak.csv` runs the hour, and `tools/measure/plot-soak soak.csv soak.png` draws it.

@@ -1,7 +1,7 @@
 # What a failure costs
 
 [Earlier](results.md#failures), the worst of 20 kills stalled a client for 317 ms and a freeze for 501. A silent cut, a hung disk and
-a large restart had never been measured. `tools/measure --fail` now does all of them but the last, which is `tools/measure-restart`.
+a large restart had never been measured. `tools/measure/load --fail` now does all of them but the last, which is `tools/measure/restart`.
 
 ## The last runs
 

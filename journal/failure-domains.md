@@ -4,14 +4,14 @@
 
 A write is confirmed once two members have it. So if two members share a zone or a computer, the loss of that one's disks loses confirmed writes. That happened in two ways.
 
-- **[Bug 70](bug-70-repair-doubles-up-in-a-zone.md).** The planner ranked a machine's limit on seats above its zone. With zones of 4, 4 and 1 left after a repair, 13 groups of 26 had two members in one zone for good.
+- **[Bug 70](bugs/70-repair-doubles-up-in-a-zone.md).** The planner ranked a machine's limit on seats above its zone. With zones of 4, 4 and 1 left after a repair, 13 groups of 26 had two members in one zone for good.
 - **Hosts counted for nothing.** Three computers ran two nodes each, with no `--zone`. All 12 groups had two members on one computer, and `status` said only that all was well.
 
 ## The options
 
 | Option | Outcome |
 |---|---|
-| Limits first, as before | It keeps a misspelt zone from making one machine hold everything ([bug 100](bug-100-one-machine-takes-all.md)). But that is a loss of speed, and the price was a loss of data |
+| Limits first, as before | It keeps a misspelt zone from making one machine hold everything ([bug 100](bugs/100-one-machine-takes-all.md)). But that is a loss of speed, and the price was a loss of data |
 | Zones first, all at once | Tried earlier. A small disk filled, dropped its copies and began again |
 | Repair within the limits, and spread afterwards | The third copy comes soonest. But groups are copied twice, and have a majority in one zone in between |
 | **Zones and hosts first, one seat at a time beyond the limit** | Chosen. The machine reports its room after each seat. Once that is not ample, the remaining groups are repaired as before |
@@ -36,7 +36,7 @@ We first let the roster's group have five members whenever no zone and no host w
 
 ## What it does not change
 
-If every machine is short of memory, a repair still goes by the size of each one's average replica, and prefers the free zone. That can take a machine past its limit on leaves, which stops the puts of its groups. In the simulator one layout left the lone machine at 93% and another at 106%, while the others stayed near 55%. We had asserted that it stays within its limit, which held only by the luck of the layout. Giving such seats back needs the groups' sizes in the roster, or they would go to and fro.
+If every machine is short of memory, a repair still goes by the size of each one's average replica, and prefers the free zone. That can take a machine past its limit on leaves, which stops the puts of its groups. In the simulator one layout left the lone machine at 93% and another at 106%, while the others stayed near 55%. We had asserted that it stays within its limit, which held only by the luck of the layout. Giving such seats back needs the groups' sizes in the roster, or they would go to and fro. [The roster has them now](room.md), which mends this (bug 572).
 
 ## Tests
 

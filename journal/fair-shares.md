@@ -2,8 +2,8 @@
 
 ## The problem
 
-A proxy sent all its callers' requests down one connection to each machine, in order. So one caller's 1.6 GB of scans ([bug 46](bug-46-pipelined-scans.md)), or its 32 MiB of puts on a link of 10 MB/s
-([bug 49](bug-49-long-request-cuts-a-proxy-off.md)), kept another's lookup waiting until it was refused. And each party had 256 MiB of a machine's memory, with no limit on the sum ([bug 65](bug-65-memory-passes-its-bound.md)).
+A proxy sent all its callers' requests down one connection to each machine, in order. So one caller's 1.6 GB of scans ([bug 46](bugs/46-pipelined-scans.md)), or its 32 MiB of puts on a link of 10 MB/s
+([bug 49](bugs/49-long-request-cuts-a-proxy-off.md)), kept another's lookup waiting until it was refused. And each party had 256 MiB of a machine's memory, with no limit on the sum ([bug 65](bugs/65-memory-passes-its-bound.md)).
 
 ## A lane for each party
 
@@ -30,7 +30,7 @@ and one flood would get their work refused. The party's old cap of 256 MiB stays
 - One party can have about 65 full gRPC batches on a machine, where it had 90. Beside several floods it can have two.
 - One party has at most 4 MiB in flight to a group through a proxy, and 2 MiB through a gateway. Without TLS, all callers at one address are one party.
 - The native buffers, the waiting values, the searches and the sessions keep budgets of their own, since each is refused or held back in another way.
-- [Bug 48](bug-48-invented-sessions.md#limits) stays open. A leader cannot tell a proxy's callers from ones that a stolen proxy invents, so any larger share for them only moves the number of certificates that it takes.
+- [Bug 48](bugs/48-invented-sessions.md#limits) stays open. A leader cannot tell a proxy's callers from ones that a stolen proxy invents, so any larger share for them only moves the number of certificates that it takes.
 
 ## Replaced tests
 

@@ -12,7 +12,7 @@ Each was shown at least twice, on `b775ad7f` or a build of about that commit, an
 | A full backup that was killed before its increment counted as finished and sound, and restored half of an atomic write | A backup that was not killed | Reading: only a resumed copy was owed an increment | `a3b0f1ca` |
 | A role with the last depot could `locate` keys of the parcel index, whose bounds are other depots' parcel ids and times | A role that ends one depot earlier | Random requests, in the story `table-rights` | `6d32e547` |
 
-## A failure that is not explained
+## A dropped table that kept its records
 
 Eight minutes of torture on `caba6afc` ended with 94 records in a table that was due to be dropped, 60 seconds after the faults had ended. The history was linearizable and the feeds were exact. The checks that follow, of a restored table, of purges and of the tree, did not run.
 
@@ -20,12 +20,20 @@ Eight minutes of torture on `caba6afc` ended with 94 records in a table that was
 rightlink-torture --duration 8m --seed 751175 --rate 300 --secure --parcel-index --proxies 2 --shards 2
 ```
 
-The nodes' data was not kept, and the run was not repeated. There are two candidates:
+The nodes' data was not kept, so we cannot prove what happened in that run. But a fault of the product gives just this result.
 
-- **The test.** Torture's last `table drop` has a timeout of two seconds, and its result is ignored. If it failed, the table was never dropped. But no group had changed its leader for several seconds by then.
-- **The product.** A leader must read a leaf that holds both a dropped table and another. It looks again after one second (`PERIOD` in `ops/tables/purge.rs`), and a page that nobody takes is discarded after one second (`UNCLAIMED` in `persist/leaves/pages.rs`). So it may never get a cold segment, and the table's room would not come back.
+A leader must read a leaf that holds both a dropped table and another. It looked again after one second (`PERIOD` in `ops/tables/purge.rs`), and a page that nobody takes is discarded after one second (`UNCLAIMED` in `persist/leaves/pages.rs`).
+Once it had missed the page, the machine was idle and ticked more slowly, so it missed the page every time.
 
-Four drops of a table with 94 records did not show it, but none is known to have met a cold segment. The next step is a script that seals the table with its neighbours and evicts the segment before the drop. Torture should also require its last drop to succeed.
+| Trial | Result |
+|---|---|
+| Real processes, restarted before the drop | No fault. `table drop` counts the records first, which reads an ordinary leaf into the cache. A segment is counted in parts |
+| The simulator, with a cold leaf | No fault. Its ticks are exact, so the leader came back a fraction of a millisecond before the page went |
+| The same, with a pause of 70 ms during that second | The records stayed for all of 30 s, and the leader read the page 27 times |
+
+The leader now looks at each tick while it waits for a page, as expiry and the index's sweep do. The script is `tables-dropped-from-a-cold-leaf`.
+We suspected the merging of empty leaves too, whose sweep can take over a second. But with 4,000 records deleted and all machines restarted, it merged every leaf and read no page.
+Torture also ignored the result of its last `table drop`, which it now requires.
 
 ## What ran
 
@@ -52,7 +60,7 @@ A writer has keys of its own, and lists each state of them with the times of its
 
 `table-rights` makes 3,100 requests with random bounds in each of six roles, and looks for others' keys and values in the raw answers. Its first version raised two false alarms. The keys of an earlier role had stayed as bounds between leaves, and a role had written another table's key into its own.
 
-`tenants` restores points without `--partial`, which a point that was not read at a snapshot has needed since `a3b0f1ca`. It will fail wrongly when it draws one. [A patch](patches/audit-restores-any-point.patch) adds the flag, but no run has had such a point since.
+`tenants` restored points without `--partial`, which a point that was not read at a snapshot has needed since `a3b0f1ca`. It would have failed wrongly when it drew one. It now adds the flag, though no run had had such a point when that was written.
 
 ## What was not tested
 

@@ -4,7 +4,7 @@
 A machine with a few thousand requests a second batches nothing. Each read woke an I/O thread, the machine's thread, two followers, the machine's thread twice more and
 the I/O thread again, and each write added three syncs. In a virtual machine, one wake-up costs as much as serving ten requests.
 
-`tools/measure` now prints the segments and the wake-ups for each operation. The floor is about three segments for a scanner with its own connection: the request, the reply,
+`tools/measure/load` now prints the segments and the wake-ups for each operation. The floor is about three segments for a scanner with its own connection: the request, the reply,
 and an acknowledgment of the reply, since the scanner's next request comes later than TCP will wait.
 
 ## What was built
@@ -90,7 +90,7 @@ Through proxies, at 15,000 a second, the median was 6.9 ms, and 6.3 with `--gath
 
 ## On a quiet machine
 
-A 32-core EPYC with one real disk, `tools/measure`, three alternating runs of 3 to 5 s each, built without link-time optimization. No run had an error or a wrong answer.
+A 32-core EPYC with one real disk, `tools/measure/load`, three alternating runs of 3 to 5 s each, built without link-time optimization. No run had an error or a wrong answer.
 
 **The first three mechanisms alone** (`d6ffca3` against `5ff9c7b`), before edges were gathered and while busy followers were still spared:
 

@@ -17,7 +17,7 @@ an application server that batches its statements, against 750,000 from Rightlin
 moderate load PostgreSQL's lookups are as quick as ours or quicker. These figures are without TLS. `tools/compare/run` does not yet batch
 the rivals' statements, so its results flatter Rightlink ([how they are set up](rivals.md)).
 
-![What 9,000 clients saw at 200,000 operations a second, in the worst run of each failure, in an earlier build](../docs/figures/failover.png)
+![What 9,000 clients saw at 200,000 operations a second, in the worst run of each failure, in an earlier build](figures/failover.png)
 
 We missed our two main targets for throughput. They assumed that a bare TCP echo costs 4.5 µs, and here it costs 16.
 
@@ -34,7 +34,7 @@ We missed our two main targets for throughput. They assumed that a bare TCP echo
 | Stopping a node with SIGTERM | no error, 250 ms | no error, 77 ms at 200,000/s | met |
 | Restart with 5 GB, after kill -9 | 5 s | 1.0 to 1.2 s | met |
 | Data ten times the cache, p99 ≤ 10 ms, memory within cache + 256 MiB | 300,000/s | 300,000/s with p99 4.7 ms, and cache + 167 MiB. The system's file cache helped | met |
-| Memory otherwise | cache + 256 MiB | cache + 218 MiB over the 10 minutes, and up to + 219 in nine runs with a swamped disk, where it was + 393 until [writes were made to wait](bug-65-memory-passes-its-bound.md). A heavier flood once reached + 425, and up to + 217 in twelve runs once values had budgets. Other floods of large values, with slow disks and paused nodes, reached + 293, and a heavier one + 470 in a debug build. That one has stayed below + 230 since requests have memory of their own | **missed** with many callers over gRPC: see bug 65 |
+| Memory otherwise | cache + 256 MiB | cache + 218 MiB over the 10 minutes, and up to + 219 in nine runs with a swamped disk, where it was + 393 until [writes were made to wait](bugs/65-memory-passes-its-bound.md). A heavier flood once reached + 425, and up to + 217 in twelve runs once values had budgets. Other floods of large values, with slow disks and paused nodes, reached + 293, and a heavier one + 470 in a debug build. That one has stayed below + 230 since requests have memory of their own | **missed** with many callers over gRPC: see bug 65 |
 | Bytes written for each byte inserted, on one replica | 3 | 3.1 at 150,000/s over 30 s, since the log writes whole 4 KiB sectors. It was 2.6 before, and light loads do worse | **just missed** |
 | Bytes kept | 1.4 | 1.0 | met |
 | Served when offered twice the peak | 80% of peak | 1,261,000/s of 2,400,000, the most that we saw, but waits grew to 1.4 s. With 2,200,000 they settled near 70 ms | met for the rate |
@@ -57,11 +57,11 @@ An empty node takes 4 MiB of disk, nearly all of it [held in reserve](../docs/de
 The first table is of the final version, `5e4f83f`, but for its row on storms. The code changed between the other runs. [The journal](one-box.md) says how, and what broke on the way.
 
 ```sh
-tools/scale --nodes 1000 idle crash fill check load storm deaf peak     # a line of JSON for each step
+tools/measure/scale --nodes 1000 idle crash fill check load storm deaf peak     # a line of JSON for each step
 rightlink-torture --disaster --nodes 1000 --duration 25s
 ```
 
-| Aim | Measured on the quiet box | |
+| Aim | Measured on an idle computer | |
 |---|---|---|
 | Serving within 60 s | 2.6 s with the nodes' files in memory, and 4.6 s on the disk | met |
 | Idle in 4 cores and 20 GB | 3.2 cores and 3.3 GB with an empty tree. Just after the load below, while data was still being spread: 7.4 cores and 8.4 GB | met when empty |
@@ -80,9 +80,9 @@ writes a second to one device, and the nodes took 21 cores.
 
 ### What one machine pays
 
-![What one machine pays at 30, 100, 300 and 1,000 machines](../docs/figures/scale.png)
+![What one machine pays at 30, 100, 300 and 1,000 machines](figures/scale.png)
 
-On the shared box ([the lines](../docs/figures/scale.jsonl)). Idle, a machine's messages, memory and CPU do not grow with the cluster, and its connections grow with the
+On the shared box ([the lines](figures/scale.jsonl)). Idle, a machine's messages, memory and CPU do not grow with the cluster, and its connections grow with the
 logarithm. The roster's members are counted, and have four more mates to pulse to.
 
 Reports of missing machines and surveys go along a tree in the overlay, so neither costs any machine more links than it has. With a tenth of 1,000 killed and started again, the most sockets on one machine
@@ -99,7 +99,7 @@ were 51, against 53 when idle and 131 before there was a tree. The most CPU was 
 5,000 operations a second on one depot, from 2,000 clients that learn no routes and are dealt out over all the machines. So every request is a search from some
 machine's copies, and two hops is the least: to that machine, and on to the leaf. The edge splits every 4 to 7 ms.
 
-On 300 machines of the quiet box, for 8 s:
+On 300 machines of an idle computer, for 8 s:
 
 | | Handoffs | Hops, mean and p99 | Searches | Crossed leaves inside a group | Forwarding facts followed | Right links followed | Restarts from the root | Stale copies 3 s after |
 |---|---|---|---|---|---|---|---|---|
@@ -111,7 +111,7 @@ for it, and may have been fresh well before. Moves are held from the storm's end
 
 Before copies were [kept as runs](one-step-routing.md), the mean hops were 1.97, 2.01, 2.08 and 2.24 on 30, 100, 300 and 1,000 machines of the shared box, and 2.40 on 1,000 of the quiet one.
 One storm on a far busier box had 84 restarts. We then reported that 27 to 92% of searches had moved right. That was wrong: the counter included crossing leaves inside a group, and
-`moved_right_share` in [the lines](../docs/figures/scale.jsonl) says nothing about right links.
+`moved_right_share` in [the lines](figures/scale.jsonl) says nothing about right links.
 
 ### Against eager updates
 
@@ -132,7 +132,7 @@ Clients still reach the zone that is cut off. Once every group with a majority h
 | 300 | 481 of 601 | 2.3 s | 1 of 18,868 | 24 of 343 | 1 | 75 ms |
 | 1,000 | 1,632 of 2,001 | 3.2 s | 0 of 26,530 | 25 of 7,667 | 1 | 24 ms |
 | 1,000 again | 1,637 of 2,001 | 2.5 s | 4 of 10,527 | 253 of 3,076 | 1 | 23 ms |
-| 1,000, when each machine made its own survey | 1,637 of 2,001 | 5.0 s, and once 23.5 on the quiet box | 23 of 10,472 | 1,545 of 3,258 | 383 | |
+| 1,000, when each machine made its own survey | 1,637 of 2,001 | 5.0 s, and once 23.5 on an idle computer | 23 of 10,472 | 1,545 of 3,258 | 383 | |
 
 In the first four rows, the five patient requests that failed were refused, and had been sent in the first second. All but two of the hasty ones had been sent in the first two. The lost groups include the fullest, so they had
 more than their share of the load: 20% and 26% of the whole workload failed on 1,000 machines. [The journal](disaster.md) says what was wrong before.

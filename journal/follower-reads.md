@@ -14,7 +14,7 @@ Since then, clients do this only [when the leader asks](fewer-packets.md#reads-g
 
 ## Measurements
 
-`tools/measure -- --depots 1 --connections 64 --clients 9000 --preload 100000`, for 5 to 10 s. Three machines on eight
+`tools/measure/load -- --depots 1 --connections 64 --clients 9000 --preload 100000`, for 5 to 10 s. Three machines on eight
 cores and one disk, real syncs. **The box was shared and busy** (load 13 to 68 on 32 cores, with other work on the
 servers' cores and the disk), so the tails are pessimistic and vary. No run had a wrong answer or a restart from the root.
 
@@ -69,3 +69,25 @@ Two scripts catch two planted bugs: reading without asking, and reading without 
 operations a second. On starved cores, 94% of the operations failed in the first, with 24 s between two faults, and 58% in the
 second; beside that one, servers from before this change failed 66%. With more room, 13% failed amid eleven faults. So we take the
 first for overload, but its logs were not kept.
+
+## One depot at a million a second
+
+One depot on 18 cores peaked at 660,000 to 810,000 a second, and less in an overload, with a fifth of its requests forwarded. We had blamed the planner's moves and cold reads.
+The cause was the bound on what one poll may answer, which is 2 MiB, or about 1,900 reads. A leader keeps the rest for its next poll, but a follower forwarded them. So the busier the followers were, the more they gave the leader, at three times the cost.
+A follower now has the leader's backlog of reads.
+
+These are single runs of 6 s on an idle EPYC, with `--release`, 14 pipelined clients and the default three shards. *Before* already had the planner that leaves so busy an edge alone. No answer was wrong.
+
+| Offered | Build | Thousands served a second in the last half | Hops | p99, ms |
+|---|---|---|---|---|
+| 1,300,000 | Before | 591 | 1.31 | Timeouts |
+| | Now | 895 | 1.01 | Timeouts |
+| | Now, with one shard | 983 | 1.003 | Timeouts |
+| 1,000,000 | Before, on another host | 606 | 1.21 | Timeouts |
+| | Now | **998, and none failed** | 1.0001 | 44 |
+
+*Now* also has half an hour of other changes, among them followers that wait for their own cold pages and fewer copies of each request. On two crowded cores, with 450,000 offered, the same two builds served 246,000 and 316,000.
+
+**The aim of 1,300,000 is missed.** The three replicas' threads are full, at 3 µs of one thread for each operation, and half of the 18 cores are idle.
+We did not build the plan to lend leaves to other threads for reads. Scans of quiet leaves are lent already, and in a profile of those threads, searching a leaf and copying from it came to about 6%. Finding the leaf took 9%, and would have to stay.
+The rest is flat: queues, queries, receipts and the allocator, and each replica's applying of every insert. Other threads would have to take a read from its socket to its answer, with a copy of the map of leaves that each round publishes. That is the next design.

@@ -34,7 +34,7 @@ The story `full` passed in the one run that we made afterwards: 6,629 deletes we
 
 ## Not done
 
-[The fix of bug 62](bug-62-full-disks.md) has since dealt with most of these.
+[The fix of bug 62](bugs/62-full-disks.md) has since dealt with most of these.
 
 - If another program takes the whole disk in an instant, the puts that are already submitted were never rationed. More than about half a megabyte of them can still take the reserve.
 - Every start and every election spends a few frames, and only a checkpoint gives them back. The last 128 KiB are 32 frames. In the simulator, three full machines served no reads after their 28th restart.

@@ -28,7 +28,7 @@ We expected most of the gain from the separate runtimes. But each answer of thei
 - One connection is served by one thread. At 20 µs a call, a caller that wants more than 50,000 a second needs several channels.
 - We overlooked that each client also kept its own receipts, which [a reading found](reading-of-shards.md#a-promise-that-was-narrowed). They now share them behind a lock. The figures above are from before that.
 
-On a quiet machine, with that lock, it served [1.8 times](../docs/performance.md#on-one-machine) the release's calls. The goal was twice.
+On a quiet machine, with that lock, it served [1.8 times](figures-of-format-10.md#on-one-machine) the release's calls. The goal was twice.
 
 ## Smaller futures
 

@@ -5,7 +5,7 @@ request paid for its own packets, wake-ups and sync. An outside review found tha
 handoffs a second under a steady load. Its experiment put 200 edges on six leaders by hand, and the p99 of 90 nodes at 150,000 a second fell from 4 s to about 10 ms.
 That left open how many leaders there should be, how the disks then fill evenly, and what a move costs the clients.
 
-[The architecture](../docs/design/load.md#placement) says what was built. Since [bug 66](bug-66-all-edges-in-one-group.md), no two machines gather more than a third of the load. The figures here are from before that.
+[The architecture](../docs/design/load.md#placement) says what was built. Since [bug 66](bugs/66-all-edges-in-one-group.md), no two machines gather more than a third of the load. The figures here are from before that.
 
 ## The choices
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A scan that was written and expired between two increments never reached the backup, which went on with the scan's earlier value or with none. A delete of an expired scan was lost once thousands of others had followed it. Both are [bug 341](bug-341-corrected-scan-expires.md), whose entry proves that the cluster must keep such changes, refuse writes, or refuse the backup. We now keep them for a bounded time, and refuse the backup after that.
+A scan that was written and expired between two increments never reached the backup, which went on with the scan's earlier value or with none. A delete of an expired scan was lost once thousands of others had followed it. Both are [bug 341](bugs/341-corrected-scan-expires.md), whose entry proves that the cluster must keep such changes, refuse writes, or refuse the backup. We now keep them for a bounded time, and refuse the backup after that.
 
 ## The design
 

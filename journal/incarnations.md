@@ -50,7 +50,7 @@ Those counts are from before the exception for hung disks, below. The smaller ch
 - **We first meant to key the mark by disk.** Then a real disk would not notice that an empty directory had acknowledged writes in its place. The mark stays one for each machine, and says group by group which disk last took part.
 - **We expected the mark's file to have one writer.** A hung process and its replacement can share a computer, so the file is now locked, and the second process takes another.
 
-An independent reading then found three more mistakes, which are in [bugs](bugs.md). The model missed the two that lose writes because it has no watermarks, and no disk that
+An independent reading then found three more mistakes, which are in [bugs](bugs/unnumbered.md). The model missed the two that lose writes because it has no watermarks, and no disk that
 returns after a stand-in has run on its computer. It still has neither, so only scripts test those fixes.
 
 - **We let every claim outrank all before it.** A claim that rests on a watermark skips the reports that would show what a replacement acknowledged. There are now two kinds of claim.

@@ -140,9 +140,9 @@ with no warm-up, so the tails include the first placement. *Pipelined* is `--cli
 | 8 | 170,000 from those | p99, ms | 107, 293, 754 | 881, 354, 438 |
 | 8 | gRPC lookups of one key from `h2load`, unchecked | Thousands served | 362, 377, 354 | 198, 209, 196 |
 
-In one run each on 8 cores, `tools/measure-bulk` imported 1,016,000 sorted and 668,000 shuffled records a second. [Backups](../docs/operations.md#how-long-it-takes) has its own figures.
+In one run each on 8 cores, `tools/measure/bulk` imported 1,016,000 sorted and 668,000 shuffled records a second. [Backups](../docs/operations.md#how-long-it-takes) has its own figures.
 
-`tools/measure --stages` makes such a run and times each stage of its requests. `tools/floors` measures the least that a computer allows.
+`tools/measure/load --stages` makes such a run and times each stage of its requests. `tools/measure/floors` measures the least that a computer allows.
 
 These are of `7de6073a`, with three nodes on 8 cores of such a machine:
 
@@ -171,8 +171,8 @@ These are of pipelined clients, with values of 100 bytes and one node on each su
 | 30 | The same | 5,300,000 a second |
 | 48 | 2,500,000 a second of the standard workload, for 25 s | None, 1.0% and 1.5% failed in three runs, mostly at the busiest depot |
 
-`tools/fleet` runs the loads from one command, which is started on every host, and prints one report. It does not make hosts fail.
+`tools/measure/fleet` runs the loads from one command, which is started on every host, and prints one report. It does not make hosts fail.
 
 ```sh
-tools/fleet --hosts a,b,c,... --generators 24 --me 0 up preload echo:500000 proxied:500000:600 direct:250000:600 check down
+tools/measure/fleet --hosts a,b,c,... --generators 24 --me 0 up preload echo:500000 proxied:500000:600 direct:250000:600 check down
 ```

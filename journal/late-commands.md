@@ -47,7 +47,7 @@ Both are fields of the clients' protobuf. No log entry or peer's message changed
 
 - A write of a command that was **killed** can land until its `--timeout` has passed. So can a setting whose connection broke, unless a later setting has been made.
 - A change that is in the log of a group with no majority is committed when the group returns. Only a later command for the same group is ordered after it, so the manual says to repeat a `set`.
-- The deadline assumed that the leader's copy of the cluster's clock lags the one that gave the stamp by less than the margin. That was wrong: see [bug 525](bug-525-lagging-leader-takes-late-writes.md).
+- The deadline assumed that the leader's copy of the cluster's clock lags the one that gave the stamp by less than the margin. That was wrong: see [bug 525](bugs/525-lagging-leader-takes-late-writes.md).
 - Machines, proxies and tools of `53923e61` ignore both fields. gRPC has neither, and no operator's request.
 - A group that is cut off from the roster goes on expiring by its old setting. `set` names its machines, and they now refuse old puts in place of losing them.
 

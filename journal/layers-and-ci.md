@@ -5,7 +5,7 @@ At `53923e61` one cycle of imports held 142 of the protocol's 210 files, and CI 
 ## The move
 
 A script moved the files of `protocol`, `server` and `disk` into layers, and gave some types the field's own names (`24e97954`). The simulator's full traces of 100 seeds, 9.66 GB, were the same before and after but for those names.
-`tools/layers` now fails if an import points upward. The fields of `Env` were gathered by subject, and so were the operators' requests and the lists of encoded types, which nearly every change had to touch.
+`tools/lint/layers` now fails if an import points upward. The fields of `Env` were gathered by subject, and so were the operators' requests and the lists of encoded types, which nearly every change had to touch.
 
 ## A crate for clients
 

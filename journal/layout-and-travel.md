@@ -23,7 +23,7 @@ The load generator builds and checks its keys by itself, as a judge should.
 ## State that follows a range
 
 Sessions, the counter of revisions, the index's debt, givers' histories, removal notes and rebuilt ranges were wired by hand into up to six places each.
-[A take-back forgot the index](bug-354-leaves-taken-back-unindexed.md), and [a handoff forgot its lost entries](bug-357-lost-entries-forgotten.md).
+[A take-back forgot the index](bugs/354-leaves-taken-back-unindexed.md), and [a handoff forgot its lost entries](bugs/357-lost-entries-forgotten.md).
 
 | Option | Verdict |
 |---|---|

@@ -4,7 +4,7 @@
 
 ## Measurements
 
-`tools/measure --cache-mb 64 --leaf-records N -- --preload 5500000 --rate 300000 --connections 64 --clients 9000`: 670 MB
+`tools/measure/load --cache-mb 64 --leaf-records N -- --preload 5500000 --rate 300000 --connections 64 --clients 9000`: 670 MB
 of records, of which a tenth of the reads ask for any. 67, 134 and 268 records make leaves of 8, 16 and 32 KiB. Three machines on
 eight cores and one disk. **The box was shared and busy** (load 14 to 61), and the generator was itself late by the
 milliseconds in brackets. Pages came from the system's cache unless a row says otherwise. No run had a wrong answer.

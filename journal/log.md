@@ -59,7 +59,7 @@ Two holes were found by asking "and if it dies again just now?":
 
 - A mark that is ahead of the log would fit again once the log had grown, if the process died before saving the
   next. Such a mark is handed over once, and erased before the log is written. (That lost the evidence if the start then
-  failed, and the mark [now stays](bugs.md#faults-that-an-independent-reading-of-storage-found).)
+  failed, and the mark [now stays](bugs/unnumbered.md#faults-that-an-independent-reading-of-storage-found).)
 - A repair destroys the evidence of damage. So damage is first noted in the stamp, and stays until a checkpoint.
 
 Since checkpoints became rarer, the file's room is reserved and no longer filled with zeros: see [checkpoints.md](checkpoints.md).

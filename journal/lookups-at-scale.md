@@ -36,11 +36,12 @@ The floor is one read of the entries and one of each record. A complete answer a
 | Records that came with a handoff or an election, and lack entries | A group with a debt states no lag |
 | Lost entries | They begin another build, and a watermark is for one build |
 
-It does assume that not all the machines' clocks run slow by more than 0.1%.
+It does assume that no machine's clock runs slow by more than 0.1%, since no span can be stated without a clock. The simulator's run up to a third slow. In one seed all four ran at 0.68 to 0.84 of the true rate. The watermark was right, but its age of 806 ms was stated as 644.
+The checker had made no allowance. It now stretches a stated staleness by the factor that the run's clocks may be off, and no more.
 
 ## What it costs
 
-`tools/measure-index lookups`, once each, on a 32-core EPYC whose other cores ran other benchmarks. Eight callers had up to 1,024 lookups under way each, and every answer was checked. The 3 nodes had three cores, and the 300 had sixteen. Times are all that the nodes used, with nothing taken off for idling.
+`tools/measure/index lookups`, once each, on a 32-core EPYC whose other cores ran other benchmarks. Eight callers had up to 1,024 lookups under way each, and every answer was checked. The 3 nodes had three cores, and the 300 had sixteen. Times are all that the nodes used, with nothing taken off for idling.
 
 | Scans of a parcel | Nodes | Groups with records | Complete, a second | µs each | Stale, a second | µs each |
 |---|---|---|---|---|---|---|
@@ -55,11 +56,24 @@ Before rounds were paced by their duration and spared groups without keys, the 3
 
 The rounds are no longer the cost, since a stale lookup hardly needs them and costs as much. On four crowded cores the five busiest of the 300 nodes used 34 µs for each stale lookup, and the other 295 used the rest.
 
+### At an equal rate
+
+Those runs were at each cluster's peak, where 3 nodes work in large batches and 300 cannot. `tools/measure/index offered` gives both the same 50,000 lookups a second, with lookups by key beside them. These are single runs in `--release`, with one scan for each parcel. They were before a build spread the index.
+
+| Processor time, µs | 3 nodes on 3 cores | 300 on 24, with records in 238 groups | Ratio |
+|---|---|---|---|
+| A lookup by key | 46 | 282 | 6.1 |
+| A stale lookup by parcel | 56 | 400 | 7.1 |
+| A complete one | 50 | 409, at the 35,000 a second that it reached | 8.2 |
+
+A lookup by key asks one group at any size, and it grows nearly as much. So the cause is not in `where`. We infer that a machine which gets 170 requests a second wakes for each, and wakes a follower to confirm its lead. We had suspected pings and searches for leaders.
+The stale lookup held 50,000 a second on the 300 nodes, with a p99 of 88 ms. The complete one came through five machines, each of which reads 512 at a time.
+
 ## What is left
 
-- Find what keeps the other machines busy. We suspect that a burst of questions outlasts the 50 ms of a ping on a crowded computer, and that the search for leaders then ends everybody's quiescence. Separate machines would not have that cost, and were not tried.
+- On [1,000 nodes with full cores](ten-times-the-size.md#machines), most lookups failed where those by key only slowed down.
+- To get within 3 times on one computer, a read must not wake three machines. That takes leases, which would make safety depend on clocks, or reads from any replica for stale lookups.
 - Each record is a search of its own, at about 13 µs. One question for each group, with all the keys that a poll has for it, should cost a third of that.
-- A stale lookup could read records from any replica, with no round of ReadIndex.
 
 ## How it is checked
 

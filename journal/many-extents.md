@@ -66,7 +66,7 @@ A scan and a count that read ahead must end as plain ones do. Seeds 0 to 99 pass
 
 ## What it costs
 
-`tools/measure-extents` stores the same records on twelve nodes twice: with no moves, and with a move after every second record. It checks every count and listing. The build was `b1010563` before its last rebase.
+`tools/measure/extents` stores the same records on twelve nodes twice: with no moves, and with a move after every second record. It checks every count and listing. The build was `b1010563` before its last rebase.
 The larger size is **one run on a busy computer**, with a load average of about 140. Brackets have the store with no moves.
 
 | | 20,000 extents, quiet computer | 200,000 extents, 400,000 records | Aim |
@@ -84,26 +84,25 @@ With all reads old, the larger store had a p99 of 13 s, and 118,373 requests fai
 Two runs with 40,000 extents put the follower at 0.10 of a core, which is just the limit. Its questions keep the machines from going quiet.
 A walk still costs something for each extent, so the three aims of 10 s would be missed at ten times the size. We have not tried that, nor 300 nodes.
 
+## Old reads
+
+A client learnt one route for each miss, only a thirty-second of its window may be without a route, and it forgot routes beyond 16,384. So with 200,000 extents nearly every old read was a search.
+Now a client can ask for the neighbours of a route that it has missed. It gets 8 KiB of the runs around it from the machine's copies, and keeps 262,144. A machine spends at most a quarter of its time on that.
+
+This is one run on a 32-core EPYC, in `--release`, beside two other benchmarks. Each load is 50,000 requests a second for 20 s, from a client that begins with no routes.
+
+| | Never moved | 200,000 extents |
+|---|---|---|
+| Only old lookups: median and p99, ms | 0.97, 2.3 | 1.16, **177** |
+| The p99 of the last 10 s | 2.3 | 3.1 |
+| The standard mix: median and p99 | 1.57, 3.3 | 1.51, **100** |
+| The p99 of the last 10 s | 2.9 | **11.6** |
+| Messages for each request | 1.000 | 1.004 |
+| Processor time for each lookup, µs | 118 | 115 |
+
+None failed. So lookups are within 1.5 times once the client has learnt the routes, and **not in its first seconds.** Scans miss the aim too. These extents have two records each, so a scan of 20 rows asks ten groups in turn. A real extent has thousands.
+The idle nodes used 0.63 of a core just after the moves, and 0.04 without any. We did not find out why.
+
 ## What is left
 
-**Old reads.** We infer two causes, and have tested neither. A client learns one route for each miss, and only a thirty-second of its window may be without a route. It also forgets routes beyond 16,384.
-We would answer each miss with some 64 neighbouring runs from the machine's copies, and let a client keep 256,000.
-
-**Fewer extents.** To keep disks within 5% of what they hold *now* spends most of a month's moves while they are nearly empty.
-[The patch](patches/longer-stays.patch) lets a machine get ahead by a share of what it will hold after a month, and favours machines that lag. It has switches in the environment, and a test, `study`, that prints these figures. They are of the planner's model, for the first 30 days of 300 machines at 500,000/s. The mean disk ends with about 505 GB.
-
-| `SHARE` | `FILLED` | `K`, the weight of lagging | Moves | Emptiest disk |
-|---|---|---|---|---|
-| 0.04 | 1.05 | 0 | 33,000 to 35,000 | 190 GB |
-| 0.03 | 1.04 | 0 | 55,000 | |
-| 0.04 | 1.04 | 2 | 49,000 | 350 GB |
-| 0.04 | 1.04 | 8 | 54,500 | 365 GB |
-| 0.05 | 1.04 | 8 | 41,000 | |
-
-The fullest disk stayed near 535 GB where we noted it. None meets the aim of 30,000 moves with disks within 10% of each other.
-That roster's zones were unequal, and each zone has a copy of everything, so its disks could not have been even. The patch's test now has equal zones, and has not been run with them. That comes first, with `SHARE=0 K=0` as the control.
-
-**The busiest depot.** It makes its machine seem slow and every other a better home, so one move leads to the next. The same patch lets it move once a minute, unless its group lacks a member or room. In the model, with its hosts always seeming slow, 150 plans moved it once, and without the rule 150 times.
-The patch also stops writes to the index from making its leaves look like edges. No part of it has run in the simulator or on processes.
-
-Nothing was done about a [sudden load](sudden-load.md), [the survey's memory](bug-152-survey-keeps-every-range.md) or [idle traffic](bug-496-idle-machines-send-too-much.md).
+**Fewer extents** are the aim of [longer stays](longer-stays.md).

@@ -3,8 +3,8 @@
 Edges are now gathered, clients probe instead of resending, and an overload is refused in the client. This file has every run that we made to judge those changes together.
 
 ```sh
-tools/targets --program OLD --program NEW busy failover crowded
-tools/targets --program NEW light overload slow thousand
+tools/measure/targets --program OLD --program NEW busy failover crowded
+tools/measure/targets --program NEW light overload slow thousand
 ```
 
 There were two sittings, each on a 32-core AMD EPYC virtual machine with one real disk, which ran nothing else. The first measured `fd11d07` and the second `0cc20cb1`, each alternately with `77fe66f`.

@@ -94,4 +94,4 @@ This survey was part of the manual.
 | Incarnations | in each replica, one entry for each machine that has ever rejoined or joined its group |
 
 A client, and a server's table of addresses, keep one small entry for each machine that they have ever spoken to.
-`tools/soak` watches memory, disk, open files, nodes and latency under load.
+`tools/measure/soak` watches memory, disk, open files, nodes and latency under load.

@@ -1,6 +1,6 @@
 # Merges, holds and revisions beside other features
 
-An independent test read the code of [merges](merges.md), [holds](holds.md) and [the base of revisions](bug-456-restoring-computers-clock.md#revisions-stop-following-the-clocks), and staged its suspicions on three real processes. All five finds came from the reading. Each is a variant of `tests/known-issues/fixed/41-merge-beside-other-features.py`, which failed before its fix while its control passed. In the first four, the merge exited with 0.
+An independent test read the code of [merges](merges.md), [holds](holds.md) and [the base of revisions](bugs/456-restoring-computers-clock.md#revisions-stop-following-the-clocks), and staged its suspicions on three real processes. All five finds came from the reading. Each is a variant of `tests/known-issues/fixed/41-merge-beside-other-features.py`, which failed before its fix while its control passed. In the first four, the merge exited with 0.
 
 ## What broke
 
@@ -25,3 +25,21 @@ The audit found a sixth (`fixed/41-remains-end-in-a-delete.py`). A machine's rem
 A `backup --follow` of `49cb1986` goes on after `upgrade finalize`, and takes no hold. It missed 16 scans and a correction, and its points name that exception as they used to. So the changelog says to restart it.
 
 Encryption, S3, nodes with several shards, damaged leaves and the doubts of a recovery were not staged.
+
+## Tables and lineages
+
+A second independent test read [the lineages](merges.md#two-histories) and [the leap of revisions](revisions-after-rollbacks.md), and played random histories on three real processes.
+Each had puts, deletes, range deletes and atomic writes in three tables, with one or two shards and a full or a continued backup. The survivor lagged, was ahead of the backup, or was of a history that had been rolled back. Clients then wrote again, and the merge was compared with a ledger.
+
+| What happened | Cause | Fix |
+|---|---|---|
+| A table was dropped after the recovery. The merge made it again with all its records, and exited with 0. If the name had been used again, the new table got them | Tables go by name, and only keys that keep their place were compared | A table that this cluster has dropped is left out if a recovery put its keys at risk, unless `--table` or `--undelete` is given |
+| Keys in doubt were listed with the table's twelve bytes of prefix, and without its name. A recovery's list had the same fault | The list was older than tables | Both name the table |
+
+The test is `fixed/41-merge-beside-tables.py`. With the fixes, 30 histories of 30 ended as their ledgers said, and no revision came back with another value. The drop is recognised only by the ranges that the roster lists, which are those of the last few recoveries.
+
+The same person staged these once each, and all held:
+
+- A revoked admin tried every node while one that had been drained dead returned, returned again from an image after its farewell, and returned after `drain --gone` into a cluster that was restarting. Two `drain --gone` ran at once.
+- The last frame of each log was damaged or zeroed after a power cut of all three machines. The write was read back. With the watermarks damaged too, or the logs two writes short, the cluster refused.
+  A damaged value of 65,000 bytes came back too, although [the watermark](one-wait-for-the-disk.md) cannot hold its frame. We did not find from where.

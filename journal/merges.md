@@ -2,7 +2,7 @@
 
 ## The problem
 
-Three attempts at [bug 41](bug-41-merge-keeps-reverted-values.md) tried to prove that a backup's history contained the survivor's. The last one needed terms from leaders, a list in the roster and a survivor without a stash, and still often had no proof. A reading of the manual's caveats then found worse. After the runbook's recovery and merge, 100 keys that were deleted before the backup were back, and so were 100 that were deleted after the recovery, and the merge exited with 0. [Bug 412](bug-412-recovery-stores-a-failed-claim.md) was shown to be undecidable, but the recovery decided it all the same.
+Three attempts at [bug 41](bugs/41-merge-keeps-reverted-values.md) tried to prove that a backup's history contained the survivor's. The last one needed terms from leaders, a list in the roster and a survivor without a stash, and still often had no proof. A reading of the manual's caveats then found worse. After the runbook's recovery and merge, 100 keys that were deleted before the backup were back, and so were 100 that were deleted after the recovery, and the merge exited with 0. [Bug 412](bugs/412-recovery-stores-a-failed-claim.md) was shown to be undecidable, but the recovery decided it all the same.
 
 ## The design
 

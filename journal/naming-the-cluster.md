@@ -2,9 +2,9 @@
 
 ## The problem
 
-Four bugs were open because a machine had to guess which cluster it, or its caller, belonged to. An image from a cluster of one served its old records ([7](bug-07-lone-copy.md)).
-`init` founded a second cluster on bare computers at members' addresses ([38](bug-38-init-takes-a-spare.md)). A gRPC caller followed its address into another cluster ([43](bug-43-plain-grpc-changes-cluster.md)).
-Founders waited for ever after a power cut ([82](bug-82-founders-lose-power.md)). Each fix so far had added a guess: a wait for seeds, a wait for callers, and a note of the computer's last cluster.
+Four bugs were open because a machine had to guess which cluster it, or its caller, belonged to. An image from a cluster of one served its old records ([7](bugs/07-lone-copy.md)).
+`init` founded a second cluster on bare computers at members' addresses ([38](bugs/38-init-takes-a-spare.md)). A gRPC caller followed its address into another cluster ([43](bugs/43-plain-grpc-changes-cluster.md)).
+Founders waited for ever after a power cut ([82](bugs/82-founders-lose-power.md)). Each fix so far had added a guess: a wait for seeds, a wait for callers, and a note of the computer's last cluster.
 Each left a case, and the arguments that those could not be fixed all assumed that a caller may name no cluster, or that a cluster may grow from one machine.
 
 ## Options
@@ -35,7 +35,7 @@ A mistaken `init` now makes a cluster that nobody can stray into. A cluster of o
 `last_cluster.rs`, `init`'s checks of callers and notes, `--take-from` and a restart's wait for its seeds are gone, and `init` is two seconds faster. About 550 lines were added, over half of them for callers in format 7.
 A named connection is judged once, at its greeting, so its requests pay one test of an empty field. That was not measured.
 
-A tunnel or a service mesh in front of a node on loopback makes remote callers look like a trial's. A cluster that grew from one machine under `53923e61` can still have an old image, so removing the wait for seeds was wrong, and [it came back](bug-07-lone-copy.md#the-wait-came-back). The guide says the first.
+A tunnel or a service mesh in front of a node on loopback makes remote callers look like a trial's. A cluster that grew from one machine under `53923e61` can still have an old image, so removing the wait for seeds was wrong, and [it came back](bugs/07-lone-copy.md#the-wait-came-back). The guide says the first.
 
 ## Tests
 

@@ -1,7 +1,7 @@
 # Commands claim only what they did
 
 An outside review found several commands that exited with 0 after losing or skipping something. We then asked two questions of every command: can it say
-"done" or "nothing was changed" falsely, and does it gather evidence and drop it? [bugs.md](bugs.md) lists what that found. These are the choices that it took.
+"done" or "nothing was changed" falsely, and does it gather evidence and drop it? [bugs.md](bugs/unnumbered.md) lists what that found. These are the choices that it took.
 
 **A partial backup has no format of its own.** Each part already says which keys it covers, so the gaps between a finished manifest's parts are exactly what was left
 out, and a release that knows no partial backups refuses them. A refusal does not say reliably how far a dead range reaches, so `backup --partial` asks the groups
@@ -28,4 +28,4 @@ a revocation in an emergency must not wait for a file.
 - `bench` exited with 0 when requests failed but no answer was wrong.
 - `check` ended by lifting its hold on moves, and so lifted an operator's too.
 
-Both were [fixed later](bug-44-small-false-reports.md).
+Both were [fixed later](bugs/44-small-false-reports.md).

@@ -1,6 +1,6 @@
 # A thousand machines on one box
 
-[docs/performance.md](../docs/performance.md) has the figures as they stand. This is what broke on the way. Each figure is of one run of `tools/scale` or a
+[docs/performance.md](../docs/performance.md) has the figures as they stand. This is what broke on the way. Each figure is of one run of `tools/measure/scale` or a
 script like it. *Quiet* is an otherwise unused virtual machine of 32 cores, and *shared* is 16 cores of a busy one. Several changes were often
 measured together, so few of them have a figure of their own.
 

@@ -19,7 +19,7 @@ On slowed nodes a step in the load caused up to 7 probations and 27 transfers wi
 | Three of 18 machines are drained | 2 probations | None |
 | A link closes while a snapshot is installed | Out of touch | In touch |
 
-With the excuse, and before [the windows](windows.md), none of the 100 seeds of [bug 73's test](bug-73-large-clusters.md#a-host-with-several-machines) failed a request. With the planner alone one still did.
+With the excuse, and before [the windows](windows.md), none of the 100 seeds of [bug 73's test](bugs/73-large-clusters.md#a-host-with-several-machines) failed a request. With the planner alone one still did.
 
 Seeds 76002903 and 10579 had raised false alarms under other changes. Both passed before these, so they show nothing about them.
 

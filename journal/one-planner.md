@@ -3,7 +3,7 @@
 **Status: in the product.** The first version met a tenfold step in the simulator and was no clear gain on real nodes. [The second](#the-second-version) mends the faults that its plans' logs showed.
 
 **The problem.** Each leader [decided for itself](gathering-edges.md) what to give away, for one of eight reasons, and each reason had rules against undoing the others. That is called *today* below. A light load is gathered on three or four leaders, which
-a tenfold step then overwhelms. Followers' work is not counted, and requests and depots are [dispersed by measures that disagree](bug-66-all-edges-in-one-group.md#what-is-still-open).
+a tenfold step then overwhelms. Followers' work is not counted, and requests and depots are [dispersed by measures that disagree](bugs/66-all-edges-in-one-group.md#what-is-still-open).
 In `sim/tests/sim/surges.rs` the step was not settled in 3 s, with 143 handoffs in those and 66 in the next three. No request failed in it. With text keys some do, as below.
 
 ## The design
@@ -44,7 +44,7 @@ The pure function was also run for 300 machines at 500,000 a second, with no col
 ## The first version on real nodes
 
 One virtual machine of 32 cores that ran nothing else, with release builds in turn and a fresh cluster for each run. Both runs of each are shown. No answer was wrong. The host kept our processors waiting for 3 to 21 s in
-each of today's rounds, and for 10 to 26 s in the planner's, which were longer. Apart from the step, `tools/measure --nodes N --server-cores … -- --preload 1000000 …` gives the same loads, for 8 s on six nodes and 16 s otherwise.
+each of today's rounds, and for 10 to 26 s in the planner's, which were longer. Apart from the step, `tools/measure/load --nodes N --server-cores … -- --preload 1000000 …` gives the same loads, for 8 s on six nodes and 16 s otherwise.
 
 | Load | Figure | Today | Planner | Its greatest unit 2.5 times as large |
 |---|---|---|---|---|
@@ -102,7 +102,7 @@ With that term alone, and groups at their full cost, three machines came to rest
 
 ## The second version on real nodes
 
-One virtual machine of 32 cores that ran nothing else, with `tools/measure-surge`, release builds in turn and a fresh cluster for each run. Both builds are from before [the windows](windows.md), and the planner's has [the excuse for busy machines](one-judge.md).
+One virtual machine of 32 cores that ran nothing else, with `tools/measure/surge`, release builds in turn and a fresh cluster for each run. Both builds are from before [the windows](windows.md), and the planner's has [the excuse for busy machines](one-judge.md).
 Both runs of each are shown, and no answer was wrong. The host kept our processors waiting for 9 and 0.5 s in today's rounds, and for 18 and 24 s in the planner's.
 Nodes are slowed twenty times by [a patch](patches/slowed-nodes.patch), with their queues and batch rates to match, and have their files in memory.
 
@@ -164,7 +164,7 @@ For 300 machines the plan leaves under 7,200 requests a second beside the depot,
 - An idle machine is taken to be sound until three others have proved slow, so a saturated leader's edges may try a few equally slow machines in turn.
 - An edge cannot move for 2.5 s after any has arrived in its group.
 - Every idle group offers a cold run in each window while some machine is nearly empty, and most of those offers are declined.
-- [Bug 70](bug-70-repair-doubles-up-in-a-zone.md) concerns the roster's seats, and is untouched.
+- [Bug 70](bugs/70-repair-doubles-up-in-a-zone.md) concerns the roster's seats, and is untouched.
 
 ## Replaced tests
 

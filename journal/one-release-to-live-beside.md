@@ -30,7 +30,7 @@ Operators' commands and joining machines refuse such a cluster by its roster, wi
 
 `old_releases.rs` takes both old fixtures through an interrupted `finalize`, both upgrades, a step back and the loss of one machine's data, and compares every record. There was no backup written by the releases of formats 4 and 5 among the fixtures, so we built those two programs once and added one of each.
 
-`tools/rolling-upgrade` from `49cb1986` took 117 s, and 160 s with TLS, on four shared cores with debug builds. No request failed, and the longest stall was 317 ms.
+`tools/release/rolling-upgrade` from `49cb1986` took 117 s, and 160 s with TLS, on four shared cores with debug builds. No request failed, and the longest stall was 317 ms.
 
 ## Two gaps in the checks of formats
 

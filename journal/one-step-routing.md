@@ -47,12 +47,12 @@ meanwhile. A reader of blocks that built no keys was no faster (1.6 µs against 
 
 ## Measured
 
-One quiet box of 32 cores, with eight records a leaf, 2.2 million records, and files in memory. The builds had no link-time optimisation, and each figure is from one run.
+One idle computer of 32 cores, with eight records a leaf, 2.2 million records, and files in memory. The builds had no link-time optimisation, and each figure is from one run.
 "After" also has that day's changes to sockets and replication, so compare the counts and not the CPU.
 
 ```sh
-tools/scale --nodes 1000 --rate 10000 --clients 2000 --seconds 8 fill load cold
-tools/scale --nodes 300 --rate 50000 --clients 3000 --seconds 8 fill load load storm deaf
+tools/measure/scale --nodes 1000 --rate 10000 --clients 2000 --seconds 8 fill load cold
+tools/measure/scale --nodes 300 --rate 50000 --clients 3000 --seconds 8 fill load load storm deaf
 ```
 
 | | Before | After |
@@ -81,7 +81,7 @@ machine there had eight to nine times the mean, so a scanner's own connections p
 
 ## What each part contributes
 
-`rightlink hold` can now suspend right links and forwarding facts, as it could posts and relays. This is `tools/scale --nodes 300 --rate 30000 --clients 2000 --seconds 4 --calm 2 fill parts`, in the order in which
+`rightlink hold` can now suspend right links and forwarding facts, as it could posts and relays. This is `tools/measure/scale --nodes 300 --rate 30000 --clients 2000 --seconds 4 --calm 2 fill parts`, in the order in which
 it ran. The mean hops rise from run to run whatever is held, as the first and last lines show, so look at the other columns.
 
 | Held | Handoffs | Served a second | Hops, mean and most | Forwarding facts | Right links | Descents | Restarts |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Since [bug 315](bug-315-truthful-vouch-loses-a-write.md), a commit wrote and synced the log, and then the watermark. An idle client's insert took 1.2 ms, and under load a write took [2.4 ms longer than a read](where-the-time-goes.md#three-nodes-on-one-computer).
+Since [bug 315](bugs/315-truthful-vouch-loses-a-write.md), a commit wrote and synced the log, and then the watermark. An idle client's insert took 1.2 ms, and under load a write took [2.4 ms longer than a read](where-the-time-goes.md#three-nodes-on-one-computer).
 
 ## Why the order mattered
 

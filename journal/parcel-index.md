@@ -50,7 +50,7 @@ Each is also caught by one of the first 60 seeds. Our first two scripts missed t
 
 ## What it costs
 
-One run of `tools/measure-queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. Pairs of times are a median and a p99.
+One run of `tools/measure/queries` of `7de6073a`, on three nodes with 8 cores of a quiet machine with 32. Pairs of times are a median and a p99.
 
 | | 100,000 records | 10 million |
 |---|---|---|
@@ -70,7 +70,7 @@ On an overloaded machine with 3 million records, the same workload took 19.7 µs
 - A query of 256 entries visits their groups one after the other, and carries the rest along. With hundreds of groups the sender should cut it by the copies.
 - A lookup asks every group, which is 600 messages at 300 machines. While any group with keys is down, every answer is partial.
 - A deleted scan's entry stays until retention reaches it or the index is turned off.
-- The ways in which it lost entries, or took them for records, are bugs [353](bug-353-index-swept-before-its-records.md) to [357](bug-357-lost-entries-forgotten.md).
+- The ways in which it lost entries, or took them for records, are bugs [353](bugs/353-index-swept-before-its-records.md) to [357](bugs/357-lost-entries-forgotten.md).
 
 ## Replaced tests
 

@@ -6,7 +6,7 @@ One box has no limit on a machine's network, shares its cores and its disk among
 
 1. What do three small hosts serve, with equal depots and with a single one? The busiest depot needs 425,000 a second at the seasonal peak. What does a bare echo reach on them? This needs three hosts and four generators.
 2. Is the peak of 30 machines ten times that of three? It [was](sixty-machines.md) 40% of that. Do they serve 2,500,000 a second of the standard workload with no refusal? This needs 30 hosts, and generators to match.
-3. Does a host's loss of power, or a zone that is cut off, fail a request on 300 nodes with 4 billion records ([bug 73](bug-73-large-clusters.md))? The 30 hosts rehearse it.
+3. Does a host's loss of power, or a zone that is cut off, fail a request on 300 nodes with 4 billion records ([bug 73](bugs/73-large-clusters.md))? The 30 hosts rehearse it.
 4. The rehearsal refused requests at hosts with steal time, which one box cannot show. Does a planner that avoids those hosts, and that leaves the busiest depot in place, cure that and the refusals at the seasonal peak? This needs the 30 hosts again.
 5. Scans, handoffs and the generator's queues have changed since. What are the peaks now, and why does the planner still move the busiest depot? This needs the 30 hosts once more, with a log of the plans.
 6. The plans moved false edges inside the busiest depot. Does it help to leave those alone, or to have machines to spare? Is the peak of 30 machines bound by their network? This needs 72 hosts: 48 and 24 generators, or 30 and 42 generators.
@@ -17,7 +17,7 @@ One box has no limit on a machine's network, shares its cores and its disk among
 
 ## The hosts
 
-They were virtual machines with four EPYC processors and 8 GiB for data. Traffic went through a tunnel that took up to 1.7 of those processors. `tools/fleet` ran everything, with TLS, and with default settings unless a row says otherwise.
+They were virtual machines with four EPYC processors and 8 GiB for data. Traffic went through a tunnel that took up to 1.7 of those processors. `tools/measure/fleet` ran everything, with TLS, and with default settings unless a row says otherwise.
 Generators and proxies had hosts of their own. Builds had 16 codegen units. **Each figure is of one run, and each lot of hosts had other neighbours.** No answer was wrong.
 
 A round trip took 2 to 3 ms, with a p99 of 13 to 17, and about 11 ms under millions of requests. The hypervisors withheld 10 to 25% of the time that the servers wanted, and over half from some hosts, in spells of seconds or minutes. That is called *steal time*.

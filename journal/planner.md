@@ -24,7 +24,7 @@ A leader now reports an overdue member once, and the roster queues it. So waitin
 
 No zone should hold a majority whatever the zones' sizes, and one stray machine should not be given everything. With three zones of 10, 10 and 1 machines, the first promise requires just what the second forbids.
 We compute each zone's part from the machines that the operator has listed, whether or not they are up. A cluster that was *built* with a zone of one machine gives that machine a copy of everything. One that has merely *lost*
-its third zone repairs within those parts, which gives a stray machine one and a half times the mean. It is given no more ([bug 100](bug-100-one-machine-takes-all.md)), so the first promise is then broken ([bug 70](bug-70-repair-doubles-up-in-a-zone.md)).
+its third zone repairs within those parts, which gives a stray machine one and a half times the mean. It is given no more ([bug 100](bugs/100-one-machine-takes-all.md)), so the first promise is then broken ([bug 70](bugs/70-repair-doubles-up-in-a-zone.md)).
 A small zone of two machines or more does take the other groups, for as long as it has the room.
 
 ## What we considered and did not build

@@ -141,7 +141,7 @@ We added 24 of our own, and ran the unit tests and the scripts of the rule that 
 
 ## Scripts that were wrong
 
-The first runs also found two real bugs, which are in [bugs.md](bugs.md). The other failures were mistakes in the scripts.
+The first runs also found two real bugs, which are in [bugs.md](bugs/unnumbered.md). The other failures were mistakes in the scripts.
 
 - Three bounds counted split entries, though one entry can cut a node into several. They now count leaves and levels.
 - The fan-out script allowed 600 relays and saw 687. Relays cost five messages a machine for every 100 ms in which there is

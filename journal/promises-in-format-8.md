@@ -27,7 +27,7 @@ D99 to D120 are new. The marks K1 to K12 and the old verdicts moved to [promises
 |---|---|---|
 | `proxies-tls` and `upgrade-tls`, when starved | Four nodes panicked in `Session::seal` after a TLS record that could not be decrypted. The recorder probably sends one when its deadline passes before its greeting. `53923e61` has the fault too | A bug (D98), fixed in `6e8017a0`. `damaged-records` failed before that, and holds since |
 | `founders-leave` | Of three founders one is dead, three machines join, and the other two are drained. The drain waits for the dead one and advises draining it. That exits with 3, saying falsely that the roster's leader cannot be reached. `53923e61` ends the first drain | A bug (D42), fixed by `e7b58307` |
-| `hidden-recovery-trusted`, once | Old members and a restored image elected a leader of the roster's group | [Bug 130](bug-130-old-members-take-over-the-roster.md) (D58) |
+| `hidden-recovery-trusted`, once | Old members and a restored image elected a leader of the roster's group | [Bug 130](bugs/130-old-members-take-over-the-roster.md) (D58) |
 | `old-majority-cut-off`, `remains-of-a-running-majority` | Stale answers, and 353 and 335 acknowledged writes were not in the cluster. The second saves the remains, which had all 411 missing keys | Case 2 of the fault model |
 | `thousand` | `local up` got no greeting from one node within 5 s, while other stories and reproductions shared its cores | Probably starved, though no wait was measured for that node. It held when it ran alone, at `f4ef4b87` |
 

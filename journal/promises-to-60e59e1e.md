@@ -86,7 +86,7 @@ Each run had twelve cores of a box that was busy with other work. No story was r
 | 64 | `reboot-with-one-down`, `tokens`, `relay-grey`, `power-watermark`, `power-watermark-vouched`, and some rounds of `reboots`, `relay-watermark` and `relay-with-repairs` | Two sound members waited for the third after one had rebooted. In `tokens` that was all six rounds of the second row of the table of reboots, and no other | B7, D22, D23 |
 | 64 | `power`, `power-watermark`, `clean-reboot-beside-old-disk`, `succession-old-disk`, `succession-old-image`, `succession-old-image-in-place` | A machine rebooted or lost power while another's disk was wiped or old, and their groups waited for `vouch` | B7, D24, D90 |
 | 63 | `paused-holder`, and probably some rounds of `relay-with-stops` and `relay-with-repairs` | Two sound members refused after the holder of a token was paused for 7 or 8 s, or went down. In `paused-holder` they served after pauses of up to 4.3 s | B7, D22, D23 |
-| 63, 79 | `images-and-mounts`, in one round of eight | The holder of a token was restored from an image as new files while the other two were down, and the cluster waited for `vouch`. At `afdb252d` this story held. Such a watermark [now proves nothing](bug-05-restored-image.md#a-watermark-that-is-restored-as-a-new-file) | B7, D90 |
+| 63, 79 | `images-and-mounts`, in one round of eight | The holder of a token was restored from an image as new files while the other two were down, and the cluster waited for `vouch`. At `afdb252d` this story held. Such a watermark [now proves nothing](bugs/05-restored-image.md#a-watermark-that-is-restored-as-a-new-file) | B7, D90 |
 | 62 | `full-follower-power` | A full follower lost power, and the death of a leader then stopped lookups. With no restart, or a plain one, they went on | B7, D35 |
 | 70 | `lost-zone`, `lost-zone-mixed`, `unequal-zones-no-room` | A repair left majorities in one zone while the third had one machine, or no room. `status` named that zone | D43 |
 | 48 | `sessions-by-proxy`, `sessions-by-proxy-with-faults` | Beside one flood of invented sessions through a proxy, or two, some requests of an honest certificate that began many sessions were refused. Without a proxy, the story held | B7, D88 |
@@ -97,7 +97,7 @@ A thousand nodes on one box held in both runs, under 53 and 52 faults and a ligh
 
 ### Where the two runs differ
 
-Two stories held in the first run and failed in the second. **No known issue explained either at the time.** They are now [bug 105](bug-105-handoff-needs-both-groups.md) and [bug 106](bug-106-unborn-groups-outlast-elections.md). Neither recorded a wrong answer. The other 107 broke the same promises in both runs.
+Two stories held in the first run and failed in the second. **No known issue explained either at the time.** They are now [bug 105](bugs/105-handoff-needs-both-groups.md) and [bug 106](bugs/106-unborn-groups-outlast-elections.md). Neither recorded a wrong answer. The other 107 broke the same promises in both runs.
 
 - **`dead-parents` broke B7, B8, B12 and D21.** Two puts and a scan at one depot's right edge were refused while two machines were frozen. The judge's maps from before and after the freeze gave those keys to a group with all its members up,
   but the one refusal whose text was recorded named a group that had lost its majority. The record shows that the range was cut off from its neighbour within the 80 ms around the start of the freeze, so it was evidently being handed to that group.

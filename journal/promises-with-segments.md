@@ -7,7 +7,7 @@ A checker who wrote none of that code added six stories to [tools/audit](../tool
 
 | Commit | Seed | Stories | Operations | Faults | Result |
 |---|---|---|---|---|---|
-| `a270fc9e` | 52711 | 5 new, and 33 others | 1,177,466 | 770 | `retention` found [bug 170](bug-170-the-clusters-clock-gains.md). `lagging-watermarks` was wrong, and held once mended |
+| `a270fc9e` | 52711 | 5 new, and 33 others | 1,177,466 | 770 | `retention` found [bug 170](bugs/170-the-clusters-clock-gains.md). `lagging-watermarks` was wrong, and held once mended |
 | The same, sealing eagerly | 63029 | 20 | 501,351 | 395 | All held |
 | `e25d9709` with the fix of 170 | 52711, 7001 | 26 | 859,742 | 426 | `twins` did not finish |
 | `cb30f54a` with that fix | 88103 | 6 | 191,240 | 97 | All held |
@@ -21,7 +21,7 @@ Nobody counted how many it sealed. That build is three numbers in `base/limits.r
 
 ## `twins` did not finish
 
-This was mended later, as [bug 214](bug-214-ready-before-enrolled.md).
+This was mended later, as [bug 214](bugs/214-ready-before-enrolled.md).
 
 With seeds 52711 and 2 it stops at the same step in every run, at `621e0d2b` too. No answer was wrong, and in the run that we read every group went on serving on two replicas.
 

@@ -23,7 +23,7 @@ The programs were debug builds, with their assertions, on 16 of 32 cores whose l
 | `3c6677f3` | 1 | 71933 | 4 | 131,278 | 91 | |
 | The same | 3 | 71933 | 4 | 129,859 | 114 | |
 
-Stories about shards name their own number. In the last three rows `chaos` ran for 80 s, not 130, and the box was quieter. `tools/rolling-upgrade` from `53923e61` passed twice, at `73e38de4` without TLS and at `e14c15c3` with it, with one shard a node.
+Stories about shards name their own number. In the last three rows `chaos` ran for 80 s, not 130, and the box was quieter. `tools/release/rolling-upgrade` from `53923e61` passed twice, at `73e38de4` without TLS and at `e14c15c3` with it, with one shard a node.
 The stories `upgrade` and `upgrade-tls` did the same with `--shards`, which takes effect when they finalize.
 
 ## What was found
@@ -77,4 +77,4 @@ Python's tests use the default number of shards. Their test of a recovery listed
 ## Seed 97000325
 
 It was the one failure in 500 new seeds at `dd498552`, and gave no wrong answer. Two machines of seven lose their disks, one of them during its drain. Group 6 then has two replicas of three and elects nobody for 50 s.
-`status` advises accepting the loss of group 3 alone, and that command refuses, saying to name group 6 too. It turned out to be [bug 280](bug-280-a-copy-tells-its-leader.md), which is fixed.
+`status` advises accepting the loss of group 3 alone, and that command refuses, saying to name group 6 too. It turned out to be [bug 280](bugs/280-a-copy-tells-its-leader.md), which is fixed.

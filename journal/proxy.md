@@ -25,7 +25,7 @@ random. We left it, and [security.md](../docs/security.md#proxies) says so.
 
 **Revocations.** The proxy polls for the list through its router, four times a second. A machine that is cut off refuses to answer, and a proxy whose list is five seconds old
 passes nothing on. The same poll binds the proxy to its cluster and is its readiness check, so there is one mechanism for all three.
-The choice of machine was later found [faulty](bugs.md#found-by-an-independent-reading-of-the-proxy), and polls now go to the members of the roster's group in turn.
+The choice of machine was later found [faulty](bugs/unnumbered.md#found-by-an-independent-reading-of-the-proxy), and polls now go to the members of the roster's group in turn.
 
 **Failures.** A scanner takes the proxy's answer for that of one attempt, and the proxy may have made several. `FORGOTTEN` is the trap: a client that hears it about its only attempt
 may send the write again under a new id. The proxy passes it on only if it made one attempt too, and otherwise says `UNKNOWN`.
@@ -102,7 +102,7 @@ A thousand large puts would have closed it at every retry. The proxy now refuses
 deals whole depots to the generators, in equal loads. Its hops count the machines that were asked behind the proxy.
 
 ```sh
-tools/measure --secure --proxies 8 --proxy-cores 8-19 --client-cores 20-31 -- --rate 500000 --clients 9000
+tools/measure/load --secure --proxies 8 --proxy-cores 8-19 --client-cores 20-31 -- --rate 500000 --clients 9000
 target/release/rightlink-torture --proxies 2 --secure
 ```
 

@@ -18,7 +18,7 @@ The window slides in order, so a batch that waits for a dead range bounds the id
 
 ## What each change gains
 
-These are thousands of records a second, from `tools/measure-python --records 100000` against one build on a busy computer. Each figure is one run, and each row adds to the one before.
+These are thousands of records a second, from `tools/measure/python --records 100000` against one build on a busy computer. Each figure is one run, and each row adds to the one before.
 
 | The client | `put_many` | `get_many` |
 |---|---|---|

@@ -25,7 +25,7 @@ terminates HTTP/2.
 
 ## Figures
 
-These are of a busy computer, with a load average of 125 to 150 on 32 cores, so trust only the ratios. `tools/measure-python --records
+These are of a busy computer, with a load average of 125 to 150 on 32 cores, so trust only the ratios. `tools/measure/python --records
 100000` ran three times for each, in turns, with three nodes of a debug build and the client on the same four cores. The wheel was a release
 build. All are thousands a second. Nothing has been tuned.
 
@@ -36,8 +36,27 @@ build. All are thousands a second. Nothing has been tuned.
 | `put_many` | 41, 39, 42 | 89, 65, 58 | 48, 40, 42 | 57, 69, 70 |
 | `get_many` | 80, 75, 71 | 137, 146, 180 | 79, 78, 78 | 156, 144, 134 |
 
-What to try first, none of it measured: each call passes to the client's thread and back, which a lone blocking caller could avoid by driving
-the sockets itself. `AsyncClient` registers its socket anew whenever it was idle. Each page looks up the class `Key`.
+### On an idle computer
+
+These are release builds on an idle 32-core EPYC, with three nodes on 8 cores and the client on 4 others, in turns, with 400,000 records.
+
+| Thousands a second | gRPC | Over Rust | With [the patch](patches/bulk-on-the-clients-thread.patch) |
+|---|---|---|---|
+| `put_many` | 103, 105, 97 | 280, 278, 302 | 252, 182, 189 |
+| `get_many` | 127, 117, 130 | 406, 413, 387 | 239, 207, 200 |
+| Lookups, one caller | 1.01, 1.00, 0.98 | 2.7, 2.2, 2.4 | 2.5, 2.2, 2.1 |
+| Scans of 20 | 0.88, 0.81, 0.74 | 2.6, 1.9, 2.2 | 2.2, 2.2, 2.0 |
+
+**The patch lost.** A profile on busy cores showed the client's thread stalled on memory that the caller's thread had just written. So we moved the whole of a bulk call
+to that one thread, and gave its keys and values shared buffers. It was a third to a half slower. We did not time the two changes apart, and take it that two threads
+side by side gain more than they lose.
+
+**Five times for single calls is missed.** In a later sitting, with nodes and client on the same four cores, lookups were 2.4 to 2.65 thousand against 0.96 to 1.01, and scans 2.3 to 2.5
+against 0.77 to 0.84. The first trial's ratio of six was of busy cores, where the gRPC client's own work counts for more. The target needs 180 µs a lookup. Python's median is 320 µs, and
+that of the Rust load generator, with one client at 1,000 a second, is 380. So the time is in the round trip, with its ReadIndex and the waking of threads, and not in the binding.
+
+A lone blocking caller could drive the sockets itself, and save two of those wakings. We guess that at a fifth of the time, and did not build it, since some other thread would have to take over
+between calls.
 
 ## What the Rust client lacked
 

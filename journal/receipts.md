@@ -2,8 +2,8 @@
 
 ## The problem
 
-Two faults gave old values in silence. In [bug 5](bug-05-restored-image.md), both copies of a write go back to images, which is bit for bit a power cut before the write.
-In [bug 17](bug-17-retired-majority-takes-writes.md), two members run on after their loss was accepted. In both, the members must serve, because they cannot tell the run from a harmless one.
+Two faults gave old values in silence. In [bug 5](bugs/05-restored-image.md), both copies of a write go back to images, which is bit for bit a power cut before the write.
+In [bug 17](bugs/17-retired-majority-takes-writes.md), two members run on after their loss was accepted. In both, the members must serve, because they cannot tell the run from a harmless one.
 Only someone outside the group can know better. [The design](../docs/design/identity.md#receipts) gives that knowledge to clients and to three other machines.
 
 ## Options
@@ -57,10 +57,10 @@ Each gRPC call presents three groups' receipts, too, so scattered reads would ha
 | `receipts-checked-before-the-range-came`, which also shows that a silent group refuses nobody | `ForeignReceiptIsCheckedOnce` |
 | `receipts-rolled-back-group-retires`, in which a drain removes the former group | `RetiredGroupIsNotChecked`: the old value is read |
 
-At first a removed group's receipts were ignored, since nobody was left to ask. But the roster already keeps the [ending](bug-93-old-copy-of-a-retired-group.md) of each retired group's log, to compare returning replicas with it, and a receipt names a prefix as they do.
+At first a removed group's receipts were ignored, since nobody was left to ask. But the roster already keeps the [ending](bugs/93-old-copy-of-a-retired-group.md) of each retired group's log, to compare returning replicas with it, and a receipt names a prefix as they do.
 A group reports its ending once it is sealed, and serves nothing after that, so no honest receipt lies beyond it. The check needs no message and no new state. It passes a receipt from a term that the ending has forgotten, and any receipt of a group whose loss was accepted.
 
-That still served the older value if the former group was silent, if a Rust client had no route for the key any more, or if a Python client had been answered by three other groups since. [Those cases were narrowed later](bug-05-moved-keys.md).
+That still served the older value if the former group was silent, if a Rust client had no route for the key any more, or if a Python client had been answered by three other groups since. [Those cases were narrowed later](bugs/05-moved-keys.md).
 In return for the check, a caller that presents a lost receipt with every request, as the Python client may, is now refused by every group until it is restarted.
 
 ## What the tests show

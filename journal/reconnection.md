@@ -46,5 +46,20 @@ What each change gains by itself was not measured, nor what resuming saves.
 ## Not built
 
 - **Taking a completed TCP connection for progress.** The kernel completes it for a frozen process too, so a new client would wait for frozen machines.
-- **Serving the oldest of the queued callers first.** The newest still goes first, so one scanner's second connection overtakes another's first. That may be why requests still fail on 4 cores.
 - **Fewer handshake threads, or a lower priority for them,** now that clients wait.
+
+## In order, and first connections first
+
+With 3,000 scanners and three nodes on one core, handshakes come half as fast again as they can be done, so the last should wait for about a second. But the newest went first, and the oldest waited until their requests failed.
+
+- **The line is now served in order** while its oldest caller has waited for less than 2 s, which is half a client's patience. After that the newest goes first, as before, since the others are about to give up.
+- **A client whose dial was queued makes no other** for once or twice as long as it waited, while it has a connection.
+
+These are `--release` builds on a busy Xeon, in turn, with 1,500 requests a second and a timeout of 2 s. The two changes were not measured apart.
+
+| | Failed | Dials | p99, ms |
+|---|---|---|---|
+| Before | 378, 843. Five other runs had 170 to 957 | 4,633, 5,210 | Timeouts |
+| Now | 0, 0 | 4,286, 4,400 | 864, 1,827 |
+
+On an idle EPYC, 9,000 scanners at 100,000 a second reconnected to three nodes on 8 cores with 1.8 dials each. None failed, that second's p99 was 577 ms, and the next one's 22. That is one run.

@@ -50,7 +50,7 @@ None of these was measured. They were decided by argument, and the model then ch
 
 ## Two recoveries that share no disk
 
-The first design assumed that any two runs reach a machine in common. [Five real machines](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers) showed what
+The first design assumed that any two runs reach a machine in common. [Five real machines](bugs/unnumbered.md#two-recoveries-on-different-disks-give-out-the-same-numbers) showed what
 happens otherwise: two clusters served for good under one id. These choices too were made by argument.
 
 - **A lineage, and not wider numbers.** A random era would keep the numbers apart, but the higher era would then retire the other's groups, and so erase
@@ -105,7 +105,7 @@ seeds cover.
 ## The seeds
 
 One seed in five has a further cluster that loses a majority. We also ran such clusters alone. The last two batches of 1,000 had one violation (`status` left a group out of
-its command, see [bugs](bugs.md)) and, after that was mended, none, in 1.4 million operations. The first of them rebuilt a root 842 times and met 282 stranded handoffs.
+its command, see [bugs](bugs/unnumbered.md)) and, after that was mended, none, in 1.4 million operations. The first of them rebuilt a root 842 times and met 282 stranded handoffs.
 
 ## What we got wrong
 
@@ -122,7 +122,7 @@ its command, see [bugs](bugs.md)) and, after that was mended, none, in 1.4 milli
 - **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
   A second hole of the same kind wiped a machine while no other was running, and it came back with the cluster's first roster. Two runs then had no disk in common, which
   the design excludes, and used the same numbers. The simulator now gives such a disk the newest roster.
-- **Silence is not an attestation, and two runs can begin at once.** An independent reading proved these and three more faults ([bugs](bugs.md#five-faults-in-the-new-recovery)).
+- **Silence is not an attestation, and two runs can begin at once.** An independent reading proved these and three more faults ([bugs](bugs/unnumbered.md#five-faults-in-the-new-recovery)).
 
 ## Not done
 

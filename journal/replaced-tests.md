@@ -201,7 +201,7 @@ A second reading of `d1aeceb` and `5701198`. Three tests had become weaker, alth
 | The nemesis also draws `FailingReads` | It adds a fault and excuses nothing. Each of the other six is drawn a seventh less often |
 
 That reader also replaced two tests, in `cd03a50`. `a_mark_that_is_ahead_of_the_disk_is_shown_once…` and its twin for the watermark demanded that a start erase such
-a mark, which was [the fault](bugs.md#faults-that-an-independent-reading-of-storage-found). They now demand that it stays until a batch replaces it. That it cannot vouch later
+a mark, which was [the fault](bugs/unnumbered.md#faults-that-an-independent-reading-of-storage-found). They now demand that it stays until a batch replaces it. That it cannot vouch later
 is demanded of the machine, by `a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it`.
 
 A reader who had no part in that change then judged it.
@@ -209,7 +209,7 @@ A reader who had no part in that change then judged it.
 | Change | Verdict |
 |---|---|
 | The two tests no longer demand that the second start finds no mark | The old demand was wrong. It required that the only evidence of a loss be destroyed before the loss was recorded. Their other demand, that the first start is shown the mark, is kept, and now holds at every start |
-| "Cannot fit later" moved from the disk to the machine | **Weaker.** Erasing had made it true of the mark and the watermark, however the disk then advanced. The new test tried only the mark, and only a log that grew, although a checkpoint can overtake the log. `a_disk_that_fell_behind_a_mark_never_fits_it_again` now tries both with both, each with a control. It also tries a start that never saw the mark, which neither version had tried, and [that failed](bugs.md#faults-that-an-independent-reading-of-storage-found) |
+| "Cannot fit later" moved from the disk to the machine | **Weaker.** Erasing had made it true of the mark and the watermark, however the disk then advanced. The new test tried only the mark, and only a log that grew, although a checkpoint can overtake the log. `a_disk_that_fell_behind_a_mark_never_fits_it_again` now tries both with both, each with a control. It also tries a start that never saw the mark, which neither version had tried, and [that failed](bugs/unnumbered.md#faults-that-an-independent-reading-of-storage-found) |
 | The simulator's `Disk::recover` no longer erases marks | Stricter. The model had been doing the machine's work for it, and now does as the real disk does |
 | `the_mark_still_fits_after_any_number_of_starts_that_never_moved_it` | As strict. Its body became a function, with the same 100 starts and the same assertions, and it passes the mark unchanged |
 
@@ -221,7 +221,7 @@ Of every line that was removed from a test, a script, a judge or the simulator s
 
 | Change | What was lost | Now |
 |---|---|---|
-| After seed 339951 failed, a disk that was wiped while nobody ran got the newest roster (`9de6d72`) | That roster came from the very disks that were wiped, so the run that reused a group's number no longer happened. The seed had found a [real fault](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers) | Undone, so the seed reuses the number again. A lineage has since made the two uses [distinguishable](recovery.md#two-recoveries-that-share-no-disk). The judge forgets an era once every disk that knew it is wiped, and makes all its other demands of the run. **That excuse is still less than Rule 11 asks** |
+| After seed 339951 failed, a disk that was wiped while nobody ran got the newest roster (`9de6d72`) | That roster came from the very disks that were wiped, so the run that reused a group's number no longer happened. The seed had found a [real fault](bugs/unnumbered.md#two-recoveries-on-different-disks-give-out-the-same-numbers) | Undone, so the seed reuses the number again. A lineage has since made the two uses [distinguishable](recovery.md#two-recoveries-that-share-no-disk). The judge forgets an era once every disk that knew it is wiped, and makes all its other demands of the run. **That excuse is still less than Rule 11 asks** |
 | Seeds draw sizes (`facfc58`) | The draw shifted all later ones, so every seed that once failed got another workload and other timing of its faults | Each also runs its first cluster with the plan that it had before. All pass |
 | A restored replica must not confirm a deposed leader | Nobody touched its demand, but since `04004ff` a new process is heard only once the old one is silent. The leader had stepped down by then, and the test passed with its bug planted | It waits out that silence first, and asserts that the leader still leads |
 | `TokenUsedTwice` also takes out the fence (`04004ff`) | Either safeguard stops the harm, so the script needs both gone. That left the token's own without a test | It has a unit test |
@@ -291,7 +291,7 @@ This reader wrote none of these changes, and judged them from their diffs. Only 
 
 No seed was taken off the list of those that failed, and no existing script was changed. But two kinds of known failure lie outside CI, so its passing says nothing about them.
 [Seed 9700825](simulator.md#seeds-with-sizes-twins-reboots-and-recoveries) is not on that list, and neither the system nor the test was mended for it.
-At that time no test ran four scripts that showed known faults. [bugs.md](bugs.md#three-ways-in-which-a-second-process-did-harm) says what became of each.
+At that time no test ran four scripts that showed known faults. [bugs.md](bugs/unnumbered.md#three-ways-in-which-a-second-process-did-harm) says what became of each.
 
 ### Changes to identity, recovery and full logs, from `694922a` to `2ed06aa`
 
@@ -309,7 +309,7 @@ This reader wrote none of these changes.
 | The operator of a lost majority starts a spare when asked (`2ed06aa`) | The old test was wrong. It is as strict, since `status` asks only when one machine is up, and the number of looks is the same |
 | Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [the manual](../docs/design/identity.md#one-process-for-each-machine) now states it |
 
-This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs.md#what-the-last-runs-and-readings-left)).
+This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs/unnumbered.md#what-the-last-runs-and-readings-left)).
 
 ### Copies as runs, thrifty replication and proxies
 
@@ -333,7 +333,7 @@ A reader who wrote none of these changes judged them from their diffs, and ran t
 
 | Change | Verdict |
 |---|---|
-| The overload test moved from two cores at the full costs to one at a quarter of them (`e506c67`) | It is **weaker**, and the old test was not wrong. It had failed, and its workload was changed instead of the system, as [probing.md](probing.md#what-else-fed-the-overload) admits. Run again, it served 7,274, 6,110, 8,858 and 5,460 a second at 1, 2, 4 and 10 times the load, with up to 1.41 hops. With gathering and the window's raised floor it served 7,966, 9,452, 6,286 and 6,957. That fall came with 38 handoffs. **The system has since been mended, and the test is back in CI** as `overload_does_not_feed_itself_on_slow_cores`, in the form that the reader wrote down ([bugs.md](bugs.md#edges-moved-on-in-the-middle-of-an-overload)) |
+| The overload test moved from two cores at the full costs to one at a quarter of them (`e506c67`) | It is **weaker**, and the old test was not wrong. It had failed, and its workload was changed instead of the system, as [probing.md](probing.md#what-else-fed-the-overload) admits. Run again, it served 7,274, 6,110, 8,858 and 5,460 a second at 1, 2, 4 and 10 times the load, with up to 1.41 hops. With gathering and the window's raised floor it served 7,966, 9,452, 6,286 and 6,957. That fall came with 38 handoffs. **The system has since been mended, and the test is back in CI** as `overload_does_not_feed_itself_on_slow_cores`, in the form that the reader wrote down ([bugs.md](bugs/unnumbered.md#edges-moved-on-in-the-middle-of-an-overload)) |
 | The same commit took the peak from the lowest rate, and not from the best of all | It was **weaker**, and is strict again. The system passes |
 | It also replaced `machines_that_run_late_keep_their_leaders` by a test of one late leader | The new test is sound, but has no load and no late followers. The old one passes, and is back beside it |
 | Hops count only operations that were sent (`99bd138`) | It is stricter, since unsent refusals used to lower the mean |
@@ -366,13 +366,13 @@ This reader wrote none of these changes.
 |---|---|
 | The offload's test needs five readings of saturation for the first rise, not one (`75fbe25`) | It is as strict about the new rule, which reacts a second later on purpose. With the new test of a burst it pins the wait from both sides, and the fall still starts from 100% |
 | The test of a slow leader runs without the window (`e88ff33`) | It was **weaker**, since no real client runs so, and the old test was not wrong. With the window its counts of writes, probes and pings are the same, but the slowest write takes 1,222 ms instead of 1,000. It now runs both ways, and allows 1,250 ms with the window |
-| The test of a deep pipeline runs without the window, and has a twin with it (`e88ff33`) | It is as strict about retries, and **weaker** about service. The old test demanded that all 150,000 writes succeed at machines that take a second over each answer. With the window 25,306 do, and the twin lets the rest be refused unsent. The client takes such latency for a queue. The promise was narrowed. It has [since been mended](bug-60-window-and-slow-disks.md), and the test runs with the window again |
+| The test of a deep pipeline runs without the window, and has a twin with it (`e88ff33`) | It is as strict about retries, and **weaker** about service. The old test demanded that all 150,000 writes succeed at machines that take a second over each answer. With the window 25,306 do, and the twin lets the rest be refused unsent. The client takes such latency for a queue. The promise was narrowed. It has [since been mended](bugs/60-window-and-slow-disks.md), and the test runs with the window again |
 | The onset of an overload is bounded by its 99th percentile (`e88ff33`) | It is stricter. About 30 ms of the capacity may be slow, where 120 to 600 ms could be |
 | The test of sockets that change threads sleeps until it is woken, and a new test bounds relays (`27abdfc`) | The first is stricter, with the same load and the same changes of thread. The second only adds, and its upper bound is below what one message for each machine and move would cost |
 | `overload_does_not_feed_itself_on_slow_cores` (`861a980`) restores the test from before `e506c67` | It is as strict. The cluster, costs, rates, spans and bounds are the same, line for line |
 | A split no longer makes a copy stale, so an outside review's script can no longer show whether `check` skips large copies (`edffa95`) | Our tests were **weaker** than that script. They showed that pages are small and that a refused page makes a check incomplete, but not that `check` reads beyond the first page. `a_check_finds_stale_copies_beyond_their_first_frame` now does, with keys of 1 KiB, and fails if `check` stops at one page |
 
-This reader changed two tests, which are still to be checked by another: the test of a slow leader above, and [the test of a resumed scan](bugs.md#a-test-moved-a-leaf-that-had-not-split-yet), which now waits for a split.
+This reader changed two tests, which are still to be checked by another: the test of a slow leader above, and [the test of a resumed scan](bugs/unnumbered.md#a-test-moved-a-leaf-that-had-not-split-yet), which now waits for a split.
 
 Another reader then checked two of those repairs. `a83c69af` only waits for the split that the test of a resumed scan had assumed, and keeps every assertion. `b9643dab` keeps the old case as it was, and adds one. Both are as strict.
 
@@ -413,7 +413,7 @@ It no longer shows that the balancer moves edges unasked. `balance::a_single_edg
 
 ## Tests that restarted every living machine while another was down
 
-They now give the word for a roster, which covers no disk. [The journal of bug 17](bug-17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bug-82-founders-lose-power.md#tests-that-changed) has one more change.
+They now give the word for a roster, which covers no disk. [The journal of bug 17](bugs/17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bugs/82-founders-lose-power.md#tests-that-changed) has one more change.
 A reader who did not write the changes read those in `crates/` and `tests/`. They are as strict about data. They are **weaker** about service wherever they used to demand it with no operator, and the old tests were not wrong: that
 demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py` and added the word to the cases of bugs 5, 10 and 63.
 
@@ -435,7 +435,7 @@ These are the verdicts of a reader who wrote none of the changes.
 
 | Change | Verdict |
 |---|---|
-| Two expected failures of bug 65 became tests in `races/memory.rs` and `long_log.rs` | They are stricter about what waits for the disk. They are **weaker** about the promise itself, since they do not measure a real node's memory. The old cases were run by hand, and passed. Both are [now back in CI](bug-65-memory-passes-its-bound.md#tests-that-changed), with the same loads and bounds |
+| Two expected failures of bug 65 became tests in `races/memory.rs` and `long_log.rs` | They are stricter about what waits for the disk. They are **weaker** about the promise itself, since they do not measure a real node's memory. The old cases were run by hand, and passed. Both are [now back in CI](bugs/65-memory-passes-its-bound.md#tests-that-changed), with the same loads and bounds |
 | The expected failure of bug 72 became `races/page_stacks.rs` | It is stricter, since it judges every leaf and not the mean. It no longer has a real disk set the pace |
 | The expected failure of bug 71 loads its records with a large cache, and restarts with a small one | It is as strict. The old load is now refused, and a test on a real process holds that load to the same bound |
 | Torture's excuse for late expiry | It is stricter. Whatever it excuses now was excused before |
@@ -447,7 +447,7 @@ These are the verdicts of a reader who wrote none of the changes.
 Two tests of `roster_proof.rs` lose a disk in a power cut, and demand that its mates need no word, or only that for a roster. They now run with trusted watermarks, since by default the mates need the word for their disks, which covers both.
 They are as strict about the roster. They are **weaker** about service with default settings, which is the wider bug 64.
 
-An independent reader checked these changes, which [bug 5](bug-05-restored-image.md#tests-that-changed) and [bug 63](bug-63-refusal-after-a-clean-stop.md#tests-that-changed) describe.
+An independent reader checked these changes, which [bug 5](bugs/05-restored-image.md#tests-that-changed) and [bug 63](bugs/63-refusal-after-a-clean-stop.md#tests-that-changed) describe.
 
 | Change | Verdict |
 |---|---|
@@ -499,7 +499,7 @@ in `tests/known-issues/fixed`, with the same faults, waits and demands. All thre
 
 ## Edges are dispersed (bug 66)
 
-Three tests of `sim/tests/sim/gathering.rs` depended on all edges being in one group, which is [the bug](bug-66-all-edges-in-one-group.md).
+Three tests of `sim/tests/sim/gathering.rs` depended on all edges being in one group, which is [the bug](bugs/66-all-edges-in-one-group.md).
 
 | Test | Was | Is |
 |---|---|---|
@@ -507,7 +507,7 @@ Three tests of `sim/tests/sim/gathering.rs` depended on all edges being in one g
 | `edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first` | Nine machines make over 20 handoffs in 40 s, with under 2 forwards for each, and fill evenly | Among nine machines every set of three now has edges, and they made 17 handoffs. The test has twice the machines, depots and load, and demands twice the handoffs in the same 40 s. The limits on forwards and disks are the same. `every_disk_fills_where_the_edges_are_already_everywhere` keeps the old cluster, load and demands on the disks |
 | `edges_leave_a_group_that_has_lost_a_member` | The only leader is killed | The first of the leaders is killed. The demands are the same |
 
-An independent reader found that the first two had been made weaker, with 8 steady handoffs and with 80 s. It restored the limit of 2, [mended the system](bug-66-all-edges-in-one-group.md#an-independent-reading) for it, and wrote the second as the table has it.
+An independent reader found that the first two had been made weaker, with 8 steady handoffs and with 80 s. It restored the limit of 2, [mended the system](bugs/66-all-edges-in-one-group.md#an-independent-reading) for it, and wrote the second as the table has it.
 The old form of the second is wrong now: nine machines make three sets, each with its share of the edges, so moving one set's edges to another would put more than half of the load on one pair of machines.
 The third is as strict as it was, but covered only nine machines, and so missed that edges no longer left such a group among four or five.
 
@@ -529,7 +529,7 @@ A reader who did not write the fix judged the first three rows, and made the oth
 
 ## The client's window was taken out
 
-The reasons are in the entries of [bug 60](bug-60-window-and-slow-disks.md#tests-that-changed), [bug 56](bug-56-dead-range-uses-up-a-callers-places.md#tests-that-changed) and [bug 77](bug-77-loosened-tests.md).
+The reasons are in the entries of [bug 60](bugs/60-window-and-slow-disks.md#tests-that-changed), [bug 56](bugs/56-dead-range-uses-up-a-callers-places.md#tests-that-changed) and [bug 77](bugs/77-loosened-tests.md).
 
 | Change | Strictness |
 |---|---|
@@ -540,7 +540,7 @@ The reasons are in the entries of [bug 60](bug-60-window-and-slow-disks.md#tests
 | `a_write_that_would_be_answered_too_late_is_refused_unsent` replaces the test that filled the window | It demands the same of the refusal that is left |
 | `those_that_meet_an_overload_keep_them` has slow refusals, and its old load moves to `until_it_has_lasted_and_they_are_refused` | It demanded that puts still wait for retries after two seconds of overload, which starved the machines of work. The two still forbid setting any aside, now at every moment, and demand exact counts |
 | The expected-to-fail scripts of bugs 56, 60 and 69 are gone | Ordinary tests take their cases over |
-| The expected-to-fail test of [bug 84](bug-84-overload-during-handoffs.md), which tried seeds until one failed, is gone | `edges_are_not_gathered_from_leaders_that_cannot_keep_up` brings the cause about directly, with the same bar of 85%. A second reader found the removal **weaker**, and [restored the sweep](#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering). `overload_does_not_feed_itself` is unchanged |
+| The expected-to-fail test of [bug 84](bugs/84-overload-during-handoffs.md), which tried seeds until one failed, is gone | `edges_are_not_gathered_from_leaders_that_cannot_keep_up` brings the cause about directly, with the same bar of 85%. A second reader found the removal **weaker**, and [restored the sweep](#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering). `overload_does_not_feed_itself` is unchanged |
 
 A reader who did not write the other changes has judged them:
 
@@ -552,7 +552,7 @@ A reader who did not write the other changes has judged them:
 
 ## The seeds' operator, and a machine that starts without data, mark or watermark
 
-After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bug-79-half-of-the-machines-wait.md)).
+After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bugs/79-half-of-the-machines-wait.md)).
 A second reader found both changes sound. The second gives the word in more runs, but only where the machine is no witness by the rule of `cluster/identity/roster_check.rs`, which also goes by what it found at its start.
 The tracing that `no_operator.rs` has gained changes no seed, fault or demand.
 
@@ -576,19 +576,19 @@ A second reader found it as strict. The wait comes before any fault, and fails t
 
 `World::settle` failed a cluster that had settled 13 s before the deadline, because a node had moved during a reading that ended after it. It now reads the replicas once more in that case, and accepts the result only if no entry has been applied and no copy has changed since the deadline, and no work is left.
 A second reader confirmed that the check was at fault and not the store, but found the first version of the change **weaker** than the old check. It passed a follower that never caught up, and copies that converged after the deadline.
-That reader added the conditions on copies and on work left, which can only turn a pass into a failure. [The bug's file](bug-90-reading-outlasts-the-deadline.md) has the details.
+That reader added the conditions on copies and on work left, which can only turn a pass into a failure. [The bug's file](bugs/90-reading-outlasts-the-deadline.md) has the details.
 
 ## The machine for whose roster the simulated operator vouches (bug 91)
 
 `World::vouch_for_bare_machines` gave its word to the first running machine, which in seed 75000125 had been removed from the cluster. It now gives the word only if `status` asks for it, and to the machine that `status` names.
 It may do so under the same conditions as before, and the time that `status` takes counts against the same deadline. So a run now also fails if `status` names a machine whose word does not help.
-[The bug's file](bug-91-word-for-a-drained-machine.md) has the details. A second reader of the change found it as strict: it gives a word in no case in which the old one gave none.
+[The bug's file](bugs/91-word-for-a-drained-machine.md) has the details. A second reader of the change found it as strict: it gives a word in no case in which the old one gave none.
 
 ## Probes of a cluster that its workload overloads (bug 92)
 
 `Probe::demand_service` failed any refusal by a healthy leaf, even where the plan gave sound disks more than they could write. It now accepts `Overloaded` for a put if the simulated disk of the leaf's leader was sound, at work
 and past its limit for more than half of the put's time. It then demands that the leaf takes a put once the workload has paused, while the fault lasts. Every other refusal fails as before.
-With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bug-92-probe-of-an-overloaded-cluster.md) has the details.
+With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bugs/92-probe-of-an-overloaded-cluster.md) has the details.
 A second reader, who only read the change, accepted it. It is looser in just the case in which the old demand contradicted D27, and in such a run the later probes follow a pause in the workload.
 
 ## A token whose holder has lost its disk (bug 5)
@@ -618,7 +618,7 @@ The simulator's `stop` uses that constant too. Nobody else has checked this chan
 This replacement [has since been undone](#the-lone-machine-keeps-to-its-limit-again-bugs-70-and-100).
 
 `a_lone_machine_does_not_inherit_a_lost_zone` lost one of three zones of four machines, and demanded that the only machine of a fourth had 13 seats of 26. The other 13 groups then have two members in one zone although three are up, which
-[contradicts D43](bug-70-repair-doubles-up-in-a-zone.md#what-is-promised). What it guarded against was a machine that is given more than it can hold.
+[contradicts D43](bugs/70-repair-doubles-up-in-a-zone.md#what-is-promised). What it guarded against was a machine that is given more than it can hold.
 `a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone` has the same cluster, loss and assertion, for a machine that has said that it has no room to spare. With such room, `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four` demands D43 of that cluster.
 `70-small-disk-in-a-small-zone.py` demands of real nodes that a small disk is not filled. No second reader has checked this yet.
 ## A reading of the checks of bugs 84, 91 and 92, and of the tests of gathering
@@ -650,7 +650,7 @@ one that calls a burst an overload, or one that refuses at a third of its limit.
 the small limit and syncs of 8 ms. We left it as strict as it is.
 
 **Removing the sweep of bug 84 was weaker, because the sweep still failed.** All 256 seeds serve at least 88% of their peak, where 85% is demanded, and none has an election. So the bug's own harm is gone.
-But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit. The client has been fixed since, and the whole sweep passes. [They are retries](bug-84-overload-during-handoffs.md#where-the-extra-hops-come-from).
+But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit. The client has been fixed since, and the whole sweep passes. [They are retries](bugs/84-overload-during-handoffs.md#where-the-extra-hops-come-from).
 The sweep is back as `overload_does_not_feed_itself_with_any_seed`, with its old demands. It takes 7 s for each seed, so it is ignored.
 
 **The two tests of gathering fail other seeds because they count the wrong things, and we found no fault of the store there.** Of seeds 1 to 24, the test of a flood failed twelve, and the test of moving on three. No request failed in any of those runs.
@@ -762,7 +762,7 @@ and the second demanded that it is refused, which was the bug. Both now begin wi
 
 ## The lone machine keeps to its limit again (bugs 70 and 100)
 
-`a_lone_machine_does_not_inherit_a_lost_zone` is restored with its cluster, loss and assertion, and its machines now report their room first ([bug 100](bug-100-one-machine-takes-all.md)). The tests that demanded the opposite assert D43, so they keep their assertions and are now expected failures of bug 70:
+`a_lone_machine_does_not_inherit_a_lost_zone` is restored with its cluster, loss and assertion, and its machines now report their room first ([bug 100](bugs/100-one-machine-takes-all.md)). The tests that demanded the opposite assert D43, so they keep their assertions and are now expected failures of bug 70:
 
 | Was | Is |
 |---|---|
@@ -822,14 +822,14 @@ so the third machine escaped it, became a voter after the test had looked, and t
 
 ## Unborn groups after a recovery (bug 103)
 
-The seeds' check after a recovery now gives [groups that were never born](bug-103-groups-that-were-never-born.md) the time that the roster takes to give them up. It demands the same of every other group as before.
+The seeds' check after a recovery now gives [groups that were never born](bugs/103-groups-that-were-never-born.md) the time that the roster takes to give them up. It demands the same of every other group as before.
 
 An independent reader accepted the change: the test was wrong. With the old cut, only seed 7 had its put acknowledged, and by then the third machine was a voter and had logged as far as the first.
 With `may_lack_edition` taken out of the sole voter's refusal, the changed test fails, and each of the twelve seeds has its put acknowledged on one disk.
 
 ## An image of a machine that started bare (bug 104)
 
-The seeds' operator now also gives the word for a roster where the machine that is waited for is [an image of one that started with neither mark nor watermark](bug-104-image-of-a-bare-start.md).
+The seeds' operator now also gives the word for a roster where the machine that is waited for is [an image of one that started with neither mark nor watermark](bugs/104-image-of-a-bare-start.md).
 
 ## Every change since `53923e61`
 
@@ -1000,7 +1000,7 @@ A reader who wrote none of them compared each with its old form. No seed was rem
 | Three models | CI runs them, in 100 processor-seconds together |
 | The case of bug 65 | It watches for 20 s again |
 | The tests of bug 300 | Three tests in `dead_ranges/receipts.rs` fail if `cannot_have_lost` is made false. That of bug 301 passed with no bound on one group's places. `invented_receipts_of_a_hung_group_do_not_make_another_caller_wait` fails then, since the sound caller waits 458 ms. The story `invented-receipts` is unchanged |
-| Limits and counts of seeds that the system does not meet | They are back as tests that are expected to fail: bugs [494](bug-494-overload-is-shed-late.md), [495](bug-495-planner-misses-its-earlier-limits.md), [496](bug-496-idle-machines-send-too-much.md), [503](bug-503-requests-fail-after-a-host-fails.md) and [504](bug-504-overload-of-slow-cores-is-forwarded.md) |
+| Limits and counts of seeds that the system does not meet | They are back as tests that are expected to fail: bugs [494](bugs/494-overload-is-shed-late.md), [495](bugs/495-planner-misses-its-earlier-limits.md), [496](bugs/496-idle-machines-send-too-much.md), [503](bugs/503-requests-fail-after-a-host-fails.md) and [504](bugs/504-overload-of-slow-cores-is-forwarded.md) |
 
 ## The changes from `840361ae` to `f03ac355`
 
@@ -1019,12 +1019,12 @@ The sweeps of bugs 503 and 504 still accept any number of failing seeds, and tha
 | Story | What was wrong | Now |
 |---|---|---|
 | `moved-hosts` | `curl` 7.88.1 lost 40 of 500 refusals of calls that named no cluster ([the race](the-last-check.md)) | The recorder's gRPC client makes the same call, once. It got status 9 in 500 of 500. The story fails if the call is given the cluster's id |
-| `revoked-proxy` | Since [bug 381](bug-381-proxy-swallows-later-writes.md), a different write under a used id is not confirmed even before the revocation, so the story could not set its trap | It keeps its 16 writes, and adds 16 that the proxy has sent exactly and then undone. Without the revocation it fails 16 times |
+| `revoked-proxy` | Since [bug 381](bugs/381-proxy-swallows-later-writes.md), a different write under a used id is not confirmed even before the revocation, so the story could not set its trap | It keeps its 16 writes, and adds 16 that the proxy has sent exactly and then undone. Without the revocation it fails 16 times |
 
 ## A seed's roster of another history (bug 390)
 
 `a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list` failed once in CI, and then in 7 of 24 runs on a busy machine.
-It copied a new cluster's roster, raised the edition by 1,000, and had a seed give that out. Since the fix of [bug 390](bug-390-callers-word-raises-alarms.md), a new cluster makes a second edition by itself, for the key of its receipts.
+It copied a new cluster's roster, raised the edition by 1,000, and had a seed give that out. Since the fix of [bug 390](bugs/390-callers-word-raises-alarms.md), a new cluster makes a second edition by itself, for the key of its receipts.
 If that came after the copy, the seed's roster was of another history than the machine's, and the machine was right to refuse it. Each of four failures that we read had edition 2 against a copy of edition 1.
 
 Waiting for the key would leave a race, since a founder that learns the roster as a caller asks for one more edition. So the seed's roster is now of the next era, as after the recovery that the test stands for.
@@ -1128,7 +1128,7 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 
 ## Forecasts that lapse
 
-`a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room` used up its party's room with requests that were never answered. Those no longer hold any ([bug 543](bug-543-waiting-scans-hold-up-a-connection.md)), so it now does that with replies that are not read. Its assertion is the same.
+`a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room` used up its party's room with requests that were never answered. Those no longer hold any ([bug 543](bugs/543-waiting-scans-hold-up-a-connection.md)), so it now does that with replies that are not read. Its assertion is the same.
 
 ## Returns and grey failures
 
@@ -1136,7 +1136,6 @@ The test now follows the cursor. Its seeds, faults and demands are the same. It 
 The machines of the client's unit tests now answer a read with `any_replica` as real followers do, without a route. They used to forward it, which a client would take for a [failed trial](returns.md).
 Tests that cause a copy by an absence that outruns `tail_bytes` now set `tails_for_absentee` to 1, which keeps as little log as before. They are the scripts, `copies.rs`, one of `bounds.rs` and two of `races/memory.rs`.
 The seeds' probes leave out a leaf that begins among the keys that format 10 reserves, as the operator's did already. A put there is rightly refused as bad input, and a lookup is answered without any group.
-
 
 ## The yardstick for paying debts in one pass
 
@@ -1158,7 +1157,7 @@ Somebody who wrote none of them read the lines that tests, judges and simulators
 | No test demands any more that `set parcel-index on` is refused while a user has a reserved key, or that the command `changes` prints such a key once the index is off. Format 9 still needs both | Put the lines that `parcels.rs` lost into a test of format 9 |
 | Half of the parcel lookups in the seeds and the torture test now allow staleness, so half as many are judged as current. This was not listed | Make the stale lookups in addition to the others |
 
-The first two and the last have been repaired in that way, and the third and fourth have not. With half as many current lookups, no seed caught `LookupJoinsBegunRound`. Seed 38 now does, and seed 50 catches `WatermarkIgnoresSilence`, of the 60 that are tried. That margin is thin, but scripts catch both every time.
+All five have been repaired in that way. The twins have `a-table` or `a_table` in their names, and the test of format 9 is in `parcels.rs`. With half as many current lookups, no seed caught `LookupJoinsBegunRound`. Seed 38 now does, and seed 50 catches `WatermarkIgnoresSilence`, of the 60 that are tried. That margin is thin, but scripts catch both every time.
 
 The case of bug 416 now moves one leaf apart before its fault, since the index's new placement left it no range to stop.
 
@@ -1173,3 +1172,110 @@ Two tests in `interrupted_readers.rs` demanded that a resumed first feed ends wi
 - Format 9's fixtures and the brief's promises are unchanged. D131 gained an exception for `--max-staleness`, and D105 is stricter.
 - No planted bug was dropped. `LastDepotGrantsTables` is new, and a unit test catches it in place of a script.
 - Each new test in Rust or pytest has an assertion, itself or in a function that it calls. The only new `#[ignore]` marks a measurement in `patches/longer-stays.patch`, which is not compiled.
+
+## With the fair queue
+
+| Test | Change | As strict? |
+|---|---|---|
+| The simulator's queue of requests | It is the server's own, with the capacity that each test sets. A client within an even share of it is no longer refused | It runs what ships |
+| `the_delay_is_that_of_the_last_request_to_leave` | Gone with its timer. The fair queue's tests assert each request's wait | Yes |
+| `only_successes_say_how_long_the_queue_is` | It is renamed, and has two callers | Stricter |
+| The script of bug 383 | It must pass, with its limits unchanged. So did `known_504_*` for a time, which is [expected to fail again](bugs/504-overload-of-slow-cores-is-forwarded.md) | Stricter |
+| `known_503_*` | It has 40 seeds in which the host slows down first, where it had 8, since few of them fail now | The same for each seed |
+| `machines_that_run_late_keep_their_leaders` | It first waits, for up to 10 s, until every lead is at home. A founder that had lost its first election was handed its lead 8 s later, and that counted as an election | The same from then on |
+
+## A reading of the changes from `b775ad7f` to `42d38b7a`
+
+Somebody who wrote none of them read the lines that tests, judges and simulators lost or changed. Before `d796e2ab` that covered only the changes that had had no second reader. The Go library's tests, which replaced those of an example, were not compared. Nothing was run for this.
+
+### Weaker
+
+| What was lost | Verdict |
+|---|---|
+| The judge of a stale lookup by parcel stretches the stated staleness by the factor that a seed's clocks may be off. A seed had failed | Right, since no span can be measured without a clock. D8 and D131 now say so. Runs with true clocks are judged as before |
+| The scripts of bugs 93 and 329 demanded that nothing is left to save, and now demand one record | The demand is reversed, and an operator is needed as before. The page of limits and the list of bugs rightly call that a limit, and no fix |
+| The tests that use `with_leaves` in `races/forks.rs` never set a replica aside | They now test a machine that lacks the room. Three new tests and `sim/set_aside.rs` take the default, with some of the same histories |
+| The test of seats in `races/memory.rs` runs only in format 9 | Format 10 has no such rule. We did not compare it with the tests of capacities |
+| In format 10, `no_operator.rs` skips the restart of a drained machine that has already left | Nothing is left to restart then, but no assertion says that any seed still restarts it |
+| The seeds' probes skip a leaf that begins among the reserved keys | It may hold a table's first keys, which could be probed |
+| The mix of parcel operations has 4 current lookups in 12, where it once had 4 in 10 | The seeds now add one after each put. Torture has a sixth fewer |
+
+### As strict
+
+- `interrupted_readers.rs`, the seeds' plans and ailments, the set-up of bug 416, the test in `unapplied.rs`, the test of bug 524 with its twin, and `tests/known-issues/run` make the same demands. Torture's tenants are stricter, since the last drop must succeed.
+- The simulated purge also looks for entries in the redo log. The test of routes has more old reads, to fill the larger cache, and allows the same share of misses.
+- `machines_that_run_late_keep_their_leaders` first lets the leads go home, and then makes the same demands. The tests of congested links, of the lobby's order and of the queue follow changes of design. Those of the queue's timer and of the survey's ranges went with their code.
+- The cases of bugs 152, 383, 474, 504, 561 and 572, one of bug 495 and one of bug 62 must now pass, with the same limits. That of bug 561 now lets the replica be set aside.
+- Two fixes were read too. `pins::note_arrival` can only make a pin late, so it cannot give a wrong answer. Its commit has no test of its own. A joined voucher reaches back only to revisions at which all its parts held the same, so reads there are right.
+
+## The operator of an incident saves an unfinished copy
+
+Seed 1000120 ended with a replica left over. Its survivor had been halfway through a copy, which a recovery reads and yet keeps for `remains`, as `rule11-unfinished-copy-is-salvaged` demands. The operator of an incident never took that step.
+It now saves such a replica, and no other. One person wrote that step for two other seeds, and another traced this seed to the same cause and reviewed the change. A run in which no such replica is kept is unchanged.
+
+## The case of bug 17 repeats a lookup that is told `BUSY`
+
+`fixed/17-recovery-number-is-refused.py` makes the same four demands, and waits for them where it looked once. [The cause](cases-on-a-crowded-computer.md) was a wait that grows on a late machine.
+
+## Cases of known issues wait for answers, and leave waits for a core out of their limits
+
+[The journal](cases-on-a-crowded-computer.md#the-same-fault-in-other-cases) lists the changes. No case accepts another value than before. The limits of bugs 371, 416, 506 and 514 are the same on an idle computer, and looser on a crowded one.
+A judged lookup may now be refused for a minute before it is answered, where the case is not about how soon it is served.
+
+Some failures that ended CI at once now get two more tries: five seconds of `BUSY` in `62-full-disks-need-no-operator.py`, even beside a full follower, and a refused or unknown drain, build or retention in the cases of 514 and 506. Those are weaker.
+Two cases of bug 65 wait 300 and 600 s for their set-up, where they waited 90 and 300, and raw sockets 60 s, where they waited 20.
+
+A second reader found the set-up of `341-flood-before-finalize.py harmless` sound, but weaker, since it kept the flood from the tree's last leaf. `harmless last` now has it there.
+A flood that shares a leaf with expired keys is no longer demanded to be harmless. That held only for seconds, and is among the limits.
+
+`152-survey-keeps-every-range.py` has the same limit, and takes the least of four readings of the heap. Single readings ranged from 631 KB less to 512 KB more, against a limit of 1 MB.
+
+## The case of unread replies is split, and is weaker
+
+`fixed/65-unread-replies-pass-the-bound.py` failed by chance, and the cause is the store's: [bug 641](bugs/641-late-replies-are-dropped.md). It keeps its load and its bound, and demands a reply to every request and a small value for another caller.
+Its demands that no answer is dropped, and that another caller gets a large value, have moved to that bug's case, whose control CI does not run. `slow_readers_of_many_parties_are_held_back_and_lose_nothing` still makes both in CI, with replies that are never late.
+
+## Tests of real processes that depended on their timing
+
+| Test | Change | As strict? |
+|---|---|---|
+| `an_import_and_a_restore_leave_the_edges_of_their_depots_evenly_spread` | Its failures had [a cause in the store](placing-ahead.md#three-machines-made-three-plans), which is fixed. But placing has 1.5 s and avoids machines that seem unfit, so a trial may now be repeated on a new cluster | Weaker in that, and stricter in that the six edges must be in six groups. The simulator demands success at the first trial, and that every machine makes the same plan |
+| `a_script_may_reboot_a_zone_only_while_the_others_can_serve` | It waits for the command's consent, as it did for that of `/may-reboot`. One slow sync is a reason to refuse | It demands the same answer |
+| `a_node_makes_its_removed_mark_again` | It waits until the marks are written. A mark exists for a moment before it is locked | Stricter |
+| Java's three tests with a stopped sidecar | They wait until all its threads have stopped, as Go's do | Yes |
+
+Only the first had been seen to fail.
+
+## A reading of the tests that had had no second reader, since `d796e2ab`
+
+| Tests | Verdict |
+|---|---|
+| `whole_index.rs` | As strict. The test of format 9 makes the same calls with the same counts through a shared function, and has a twin in format 10 |
+| The simulator's `processor.rs` | It has the same costs and limits, with the server's own queue. A caller within an even share is no longer refused, which is what ships |
+| `test_cases.py` | Stricter, by two clients and two faults. No ending has changed |
+| `test` | No stage, seed or duration is gone. The sweeps run at a lower priority, and are still awaited. More stages share a phase |
+| Go's tests | The two old ones tested the gRPC example's own retries and page sizes, and went with that code. The library runs the Rust client, for which `only_a_writes_first_attempt_says_that_it_is_the_first`, `final_failures_are_not_retried` and `a_new_clients_first_page_crosses_a_slow_link` make those demands. Nothing now runs a gRPC caller in Go with retries of its own |
+
+Of the seven that had become [weaker](#weaker), the mix of parcel operations is repaired: the torture test now adds a current lookup after each put, as the seeds do.
+The restart of a drained machine is still made by all four seeds of format 9. Whether a seed of format 10 gets there in time is chance, so we added no assertion. The skipped probes and the tests of forks are as they were, and the other three follow from the design.
+
+## Two failures in repeated runs of the libraries' tests
+
+`test_each_recipe_prints_what_the_page_shows` failed once in six runs. It waited until one lookup by parcel was current, and the recipe's own was then further behind, as its 30 s allow.
+The recipe is now run again until it prints the page's output, which a run that begins after those 30 s must. No other recipe is repeated.
+
+Java's `aFrozenSidecarIsReplaced` failed once in 32 runs, because the put to the stopped sidecar succeeded. The run's length suggests that it did so after about 10 s. **We did not find the cause.** A `SIGCONT` from outside would explain it, and other tests were running on that computer.
+If the same process has answered, it was not frozen, so the test now makes up to three trials then. It fails at once if another sidecar has made the write, and also demands that the frozen one is gone. A second reader found the recipe's test sound, and Java's weaker by its further trials.
+
+The simulator's judge now passes over one kind of page, which seed 78100279 met. While `finalize` runs, the roster has format 10 before every group does. A group of format 9 answers an open reverse scan with no rows and a cursor inside the parcel index, as it always has, and the judge had already cut that scan short at the default table's end.
+The page is passed over only in a cluster that was founded before format 10, and only if it is empty and its cursor has moved down within the index. That is slightly weaker, since such a cluster could now give that page after the upgrade too. The seed still meets that page, and now passes.
+
+## The disaster probes only the default table
+
+The disaster probes two leaves of each healthy group, just above their low fences. One run drew a leaf that began in a table which the tenants drop every few seconds, and the right refusal, "the table has been dropped", failed the test.
+It now leaves out the keys that format 10 reserves, as the seeds' probes do. Its limits, load and seed are the same. A group that holds only leaves of other tables is no longer probed, which is a little weaker.
+
+## The story `remains` replaces from the latest backup first
+
+It saves the remains of two recoveries, and gave `--doubtful replace` for each in the order of a set. The manual says to begin with the latest. In the other order it lacked 29 to 57 acknowledged keys in six runs of seven, which the later merge had removed. In the three runs in which we looked, all were in `replaced-ID`.
+It now follows the manual, and demands the same. [The check](the-check-of-format-10.md#the-order-of-merges) has more.

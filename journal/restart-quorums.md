@@ -2,8 +2,8 @@
 
 ## The problem
 
-After a power cut, nothing was served until every machine was back ([bug 79](bug-79-half-of-the-machines-wait.md)), and of 300 machines one is usually dead. The wait guarded against a recovery on the absent machines, for which one survivor was enough.
-It was not even safe: the word of one running machine ended it, although that machine might have missed the recovery too ([bug 17](bug-17-retired-majority-takes-writes.md)), or a revocation ([bug 45](bug-45-revoked-caller-at-start.md)).
+After a power cut, nothing was served until every machine was back ([bug 79](bugs/79-half-of-the-machines-wait.md)), and of 300 machines one is usually dead. The wait guarded against a recovery on the absent machines, for which one survivor was enough.
+It was not even safe: the word of one running machine ended it, although that machine might have missed the recovery too ([bug 17](bugs/17-retired-majority-takes-writes.md)), or a revocation ([bug 45](bugs/45-revoked-caller-at-start.md)).
 We had argued that no fix was possible. The argument assumed recovery from one machine, which [we have given up](fork.md). [The manual](../docs/design/identity.md#restarts-and-quorums) describes the result.
 
 ## The options

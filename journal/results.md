@@ -201,7 +201,7 @@ One client, 200 operations a second for 4 s, median/p99: lookup 0.64/1.55, scan 
 
 ## Fifth sitting: etcd, PostgreSQL and the baseline again (`552d5b3`)
 
-Three whole sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own, and with mimalloc in the rivals' generator. Every row is in [compare.csv](../docs/figures/compare.csv).
+Three whole sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own, and with mimalloc in the rivals' generator. Every row is in [compare.csv](figures/compare.csv).
 
 | | Highest rate tried with a median p99 within 10 ms | p99 there | CPU, µs | Next rate | p99 there | Most served, median |
 |---|---|---|---|---|---|---|
@@ -308,7 +308,7 @@ On another machine of the kind, loaded, three runs each:
 
 ## What the safety work cost
 
-Recovery, incarnations, streams and the changes to storage were measured alternately with `77fe66f`, with `tools/measure`, on 32-core AMD EPYC machines that
+Recovery, incarnations, streams and the changes to storage were measured alternately with `77fe66f`, with `tools/measure/load`, on 32-core AMD EPYC machines that
 ran nothing else. Each cell has three runs, and times are in ms. No answer was wrong.
 
 | Runs of 4 to 8 s | Figure | `77fe66f` | `7d11ddc` |

@@ -40,7 +40,7 @@ The pace compares waits during copying with waits during short rests. A baseline
 
 ## Measurements
 
-`tools/measure-repair`, on an idle machine with 32 EPYC cores. All nodes shared one disk, which took 2 GB from `dd` at 300 MB/s. Each row is one run. No request failed, and no answer was wrong.
+`tools/measure/repair`, on an idle machine with 32 EPYC cores. All nodes shared one disk, which took 2 GB from `dd` at 300 MB/s. Each row is one run. No request failed, and no answer was wrong.
 Times run from the start of the node until `status` shows three copies, and include the interruption.
 
 In the first version, waits were allowed to grow by 30%, a whole window was decoded at once, and a step had 256 nodes.

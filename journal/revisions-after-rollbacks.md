@@ -1,6 +1,6 @@
 # Revisions after a rollback, and under wrong clocks
 
-Two cases were left when [revisions stopped following the clocks](bug-456-restoring-computers-clock.md#revisions-stop-following-the-clocks).
+Two cases were left when [revisions stopped following the clocks](bugs/456-restoring-computers-clock.md#revisions-stop-following-the-clocks).
 
 ## A rollback gave a revision out again
 

@@ -20,7 +20,7 @@ Only the last was built. The others were rejected on paper.
 A leader logs the median of its voters' clocks at most every 100 ms, and only before a write. So neighbouring records have close revisions, and a page stores the differences.
 If clocks had taken a counter into the future, time no longer separates anything, so a recovery also skips 2^30 revisions. Salvaged records get a new one. The guide states what still rests on clocks.
 
-Since [bug 456](bug-456-restoring-computers-clock.md#revisions-stop-following-the-clocks), counters only count, and the time of day is read only when a cluster is founded, restored or forked.
+Since [bug 456](bugs/456-restoring-computers-clock.md#revisions-stop-following-the-clocks), counters only count, and the time of day is read only when a cluster is founded, restored or forked.
 
 Each leaf keeps the greatest revision of its changes, and of its removals, for a feed. Those 16 bytes took a node from the allocator's size of 192 bytes to 224, and `a_drain_takes_no_other_machine_past_its_limit_of_leaves` failed.
 A leaf's size now takes half the room, and its patch shares a field with its upper layers, since it never has both. So a node takes 192 bytes as before. A cached record takes 8 bytes more.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`cert revoke` exited with 0 once a quorum had the name. A machine behind a partition went on admitting it, for commands too, and a proxy could for five seconds ([bug 45](bug-45-revoked-caller-at-start.md)).
+`cert revoke` exited with 0 once a quorum had the name. A machine behind a partition went on admitting it, for commands too, and a proxy could for five seconds ([bug 45](bugs/45-revoked-caller-at-start.md)).
 A cluster that was restored under the same authority admitted every revoked name. And issuing a name again with a smaller role looked like a demotion, but took nothing away.
 
 ## Machines that do not confirm

@@ -97,4 +97,4 @@ We began with the leader alone, which would have cost etcd a quarter of its peak
   they cost it more as a run grows longer.
 - The rivals' connections have threads of their own, so each request and answer passes between two threads. That adds a little
   latency, and no server CPU.
-- Only Rightlink's failover is drawn (`tools/plot-failover`).
+- Only Rightlink's failover is drawn (`tools/measure/plot-failover`).

@@ -1,7 +1,7 @@
 # Upgrading a machine at a time
 
 **The problem.** [The first rule](versions.md) gave each new format two releases, one to read it and one to write it. It was never
-followed: formats 6 and 7 each came with urgent fixes, and both needed a backup and a restore ([bug 101](bug-101-no-rolling-upgrade.md)).
+followed: formats 6 and 7 each came with urgent fixes, and both needed a backup and a restore ([bug 101](bugs/101-no-rolling-upgrade.md)).
 The written format was a constant that every start stamped on the disk. `53923e61` must be upgraded in place, and much of
 what it sends and stores has to change. [formats.md](../docs/design/formats.md) has the resulting rules.
 
@@ -48,7 +48,7 @@ a put-if-absent that forgets that it stored nothing. It does not see the answers
 **Its directories and a backup.** Four nodes were killed with records in pages and others only in the log. A node knows its disk for a copy on another computer, so the test
 gives the marks this boot's id and removes the watermarks' times of creation. The data directories are opened as they were written.
 
-**Its program.** `tools/rolling-upgrade` runs five nodes and a proxy of each release, under 2,000 checked operations a second from the old client. After each stage it kills all nodes and reads every record.
+**Its program.** `tools/release/rolling-upgrade` runs five nodes and a proxy of each release, under 2,000 checked operations a second from the old client. After each stage it kills all nodes and reads every record.
 With the repair put off for nine minutes, it fails as it should. These figures are from an unoptimised new build, on a machine with a load average above 100:
 
 | Stage | Operations | Failed or wrong | Longest stall, ms | Records read back |

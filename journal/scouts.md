@@ -2,7 +2,7 @@
 
 ## The problem
 
-Elections take a tenth of a second, yet [faults near the peak](windows.md#on-real-nodes) stalled requests for up to 2.6 s. `tools/measure-failover` gives each host cores of its own, and prints what was served in each tenth of a second.
+Elections take a tenth of a second, yet [faults near the peak](windows.md#on-real-nodes) stalled requests for up to 2.6 s. `tools/measure/failover` gives each host cores of its own, and prints what was served in each tenth of a second.
 When a zone of twelve nodes was killed under 280,000 pipelined requests a second, the next six tenths served 12, 21, 57, 65, 43 and 59% of the rate, and the stall was 1,199 ms. A silent cut of the zone cost less: 435 ms.
 That was one run on a busy computer. By reading, the difference had three causes:
 

@@ -43,7 +43,7 @@ Afterwards, in 6 s of one machine's thread at 300,000 a second, nothing of seali
 
 ## The hot path
 
-`tools/measure-size --steps sustained`: three nodes of one shard on 8 cores, at 600,000 a second for 100 s. Other work on the hot path lies between the two builds too, and the host withheld 47 s of CPU from the first run and 1 s from the second.
+`tools/measure/size --steps sustained`: three nodes of one shard on 8 cores, at 600,000 a second for 100 s. Other work on the hot path lies between the two builds too, and the host withheld 47 s of CPU from the first run and 1 s from the second.
 
 | | p99 of each 10 s, ms | Failed | Turns over 3 ms | CPU of the store; of the readers, s | Peak, MiB (bound: 1,280) |
 |---|---|---|---|---|---|
@@ -55,7 +55,7 @@ We made no run without sealing beside it, so sealing's own share of the rise is 
 
 ## Copies
 
-`tools/measure-repair`, with one shard a node. Times include the node's start, or the second after which a dead one is given up. The *tolerance* is how much longer the throttle lets waits become.
+`tools/measure/repair`, with one shard a node. Times include the node's start, or the second after which a dead one is given up. The *tolerance* is how much longer the throttle lets waits become.
 
 | Run | Load | Two threads | Tolerance | MB | MB/s | p99 before; in the first 10 s, ms | Longest turn, ms |
 |---|---|---|---|---|---|---|---|
@@ -72,12 +72,12 @@ In the run with the kill, 4,150 MB crossed the loopback device. That is less tha
 
 ## Large values
 
-`tools/measure-size --steps large` offers 500 MB/s for 6 s. Each node stored 194 MB/s of 4 KiB values and 291 of 64 KiB, which is **36% and 54%** of a direct `dd`'s 536. The target of 60% is missed.
+`tools/measure/size --steps large` offers 500 MB/s for 6 s. Each node stored 194 MB/s of 4 KiB values and 291 of 64 KiB, which is **36% and 54%** of a direct `dd`'s 536. The target of 60% is missed.
 So short a run ends with pages still unwritten, and every byte [is still written twice](write-path-disk.md#large-values), so 50% is the most that could last. A node peaked at **1,329 MiB** in that overload, which is 49 over its bound.
 
 ## Size
 
-`tools/measure-size --records 46000000 --bench-flags=--json-values --small-file-cache`: three nodes with `--cache-mb 256` and 10 GB of records each, in 319,000 leaves. The steps began 40 s after the load, under 20,000 operations a second.
+`tools/measure/size --records 46000000 --bench-flags=--json-values --small-file-cache`: three nodes with `--cache-mb 256` and 10 GB of records each, in 319,000 leaves. The steps began 40 s after the load, under 20,000 operations a second.
 
 | | Measured | Longest turn, ms |
 |---|---|---|
@@ -111,7 +111,7 @@ In a second profile of 9.5 s, on a more crowded machine, saving passed 8 ms half
 - `check` counted 699,864 of 700,000 records in a tree at rest. A group that was short of memory went on sealing during a check, and a segment that spans the bound of a doubt is counted twice or not at all. Such a group now seals only if puts keep coming or its memory is nearly gone.
 - A layout was at first accepted whenever the segment still began with the same pages. A cut or a second seal can leave those and clip the pages above, which would have shown a neighbour's keys as late records. It now needs the same version. This was found by reading.
 - We tried to compare the pace of copies on a crowded machine. Requests took up to 200 ms there before any copy began, so the two runs (147 MB/s, and 99 with the two threads and a tolerance of 50%) say nothing.
-- **The soak is still not clean.** `tools/soak --minutes 21 --leaf-records 2 --rate 20000 --clients 300 --cache-mb 32 --kill-every 90` made 20 turnovers. Samples a minute apart had 147 to 180 MB of memory, 189 to 229 MB of disk and 344 or 345 open files, with no trend.
+- **The soak is still not clean.** `tools/measure/soak --minutes 21 --leaf-records 2 --rate 20000 --clients 300 --cache-mb 32 --kill-every 90` made 20 turnovers. Samples a minute apart had 147 to 180 MB of memory, 189 to 229 MB of disk and 344 or 345 open files, with no trend.
   No answer was wrong and the tree was sound, but the clients shed 29% of the requests. The nodes had six shared cores at a low priority, on a machine whose load was 30 to 190. We believe that was the cause, and have not shown it.
 
 ## Replaced tests

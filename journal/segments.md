@@ -37,9 +37,9 @@ late page to hold every record newer than the seal on every replica. So a replic
 
 ## Figures
 
-`tools/measure-size` with `--cache-mb 256` on one node, under 10,000 operations a second of the standard workload. Each is a single run, and no answer was wrong.
+`tools/measure/size` with `--cache-mb 256` on one node, under 10,000 operations a second of the standard workload. Each is a single run, and no answer was wrong.
 
-| | 18.9 million records with `--leaf-records 2`, on a crowded box | 70 million ordinary records, 8.8 GB, with the file cache dropped every second, on a quiet box |
+| | 18.9 million records with `--leaf-records 2`, on a crowded box | 70 million ordinary records, 8.8 GB, with the file cache dropped every second, on an idle computer |
 |---|---|---|
 | Leaves made, and as `check` counts them afterwards | 18 million, and 9.5 million | 311,000 |
 | The load | 378 s | 173 s |
@@ -58,11 +58,11 @@ Tiny leaves flatter the design: those 18 million became about 45,000 nodes, and 
 | Never sealed | 22.6 to 23.7 | 9 to 12 | 1,242 |
 | Sealed, up to eight in a poll | 23.2 to 23.5, and 26.2 in the first | **19 to 30, and 151 in the first** | **1,343** |
 
-Three nodes that take all of that load get 600 late records a second each, where one of 300 would get 15. A group that is not short of memory now seals one segment a tick, and a replica writes one in a poll. **What that gains has not been measured.** A bulk load of 18.9 million tiny leaves into three nodes did not end within 280 s on the quiet box, so no refill of segments was timed.
+Three nodes that take all of that load get 600 late records a second each, where one of 300 would get 15. A group that is not short of memory now seals one segment a tick, and a replica writes one in a poll. **What that gains has not been measured.** A bulk load of 18.9 million tiny leaves into three nodes did not end within 280 s on an idle computer, so no refill of segments was timed.
 
 **A lookup in two reads.** Most old segments have late records, which made a third read. A Bloom filter of 12 bits a key now spares that for all but the late keys themselves and about one in 300 others. It takes about 130 bytes a segment. Scans and conditional writes still read the late page.
 
-**The soak.** `tools/soak --minutes 21 --leaf-records 4 --rate 15000 --cache-mb 32 --kill-every 90`, which is 20 turnovers with late uploads and 14 kills. From the second minute on, samples a minute apart showed 98 to 136 MB of memory, 138 to 184 MB of disk and at most 234 open files.
+**The soak.** `tools/measure/soak --minutes 21 --leaf-records 4 --rate 15000 --cache-mb 32 --kill-every 90`, which is 20 turnovers with late uploads and 14 kills. From the second minute on, samples a minute apart showed 98 to 136 MB of memory, 138 to 184 MB of disk and at most 234 open files.
 No answer was wrong and the tree was sound. But **the generator shed 23% of its requests**, so the live data varied by half. The box had a load of 100 to 190 on 32 cores, which was probably the cause: the same build then ran for six and a half minutes at a load of 10 to 38, and **failed no request**. Its memory rose from 115 to 130 MB, and its disk from 178 to 210 MB by the fourth minute.
 In both, leaves are cold for only half of their life, and by the count of records a leaf about a tenth were sealed at any time. A long soak in which most are sealed is still to be run.
 

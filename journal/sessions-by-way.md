@@ -2,11 +2,11 @@
 
 ## The problems
 
-- **A session for each depot.** That was the first fix of [bug 31](bug-31-write-ids-of-others.md): a depot's proxy could then use up no id of another depot. But one honest import over N depots took N sessions.
+- **A session for each depot.** That was the first fix of [bug 31](bugs/31-write-ids-of-others.md): a depot's proxy could then use up no id of another depot. But one honest import over N depots took N sessions.
   With `53923e61` on three nodes and `--cache-mb 64`, an independent check saw a million records in random depots stop at line 555,640 with 360 MiB a node, where 320 are allowed. A restore of three million gave up after 87 s.
   The limit was also each group's, so a machine with many groups had none.
 - **The rest of bug 31.** A stolen proxy could use up the next ids of a session that it had seen. Writes under those ids were acknowledged and not stored, even after it was revoked.
-- **[Bug 32](bug-32-import-again-is-undone.md).** An import reserved its ids by deleting an unused key, which could lie in a dead range.
+- **[Bug 32](bugs/32-import-again-is-undone.md).** An import reserved its ids by deleting an unused key, which could lie in a dead range.
 - Four commands logged a write, each with its own handling of retries. Only their order paired them with the queries that waited for them, and nothing checked it.
 
 ## The options

@@ -13,7 +13,7 @@ The targets, for three nodes on 8 cores, were medians of 2 and 3.3 ms for 100,00
 - **I/O threads follow the load:** none, one, two or four, by the time that they work. There used to be none or four.
 - **A turn is bounded by its work.** It takes 256 requests, or a quarter of a long queue up to 2,048. A replica applies 48 KiB, or an eighth of its waiting entries. The protocol has no clock, so these are amounts and not times.
 - **A machine that waits for a core longer than it runs** leaves 0.6 ms between its turns while its sockets are lent (`runtime/ration.rs`).
-- `tools/measure --stages` times each stage of a request, and counts long turns and slow syncs. `tools/floors` measures a bare exchange and a sync.
+- `tools/measure/load --stages` times each stage of a request, and counts long turns and slow syncs. `tools/measure/floors` measures a bare exchange and a sync.
 
 ## The first sitting
 

@@ -2,7 +2,7 @@
 
 The promises are about interleavings that real processes meet once a month. `rightlink-sim` runs the real `Machine` and the
 real client in one thread, on a network, disks and clocks that are drawn from one seed. `world` is a cluster that does as it is
-told; `seed` tells it random things. The bugs that it found are in [bugs.md](bugs.md).
+told; `seed` tells it random things. The bugs that it found are in [bugs.md](bugs/unnumbered.md).
 
 ## What a seed does
 
@@ -162,20 +162,20 @@ These ran while the protocol was still being mended, so no commit had many. A "+
 | `d717b2b`+ | 9700000..9702000 | 9700825 |
 | `be020ca` | 9800000..9800500 | none |
 
-None of the five was a wrong answer, a lost write or a broken tree. 9010370 and 9601810 were [one bug](bugs.md#one-groups-bursts-starved-two-others-for-good).
+None of the five was a wrong answer, a lost write or a broken tree. 9010370 and 9601810 were [one bug](bugs/unnumbered.md#one-groups-bursts-starved-two-others-for-good).
 In 9000364 and 9602642 [the test was wrong](#where-the-test-was-wrong). We stopped one more batch, at `088e4ba`, before it had failed or given its count.
 
-**Seed 9700825 was [mended later](bugs.md#what-the-last-runs-and-readings-left).** A lone machine refused a put as overloaded, two seconds after the cluster was healed. Its disk was still busy with a checkpoint that it had begun
+**Seed 9700825 was [mended later](bugs/unnumbered.md#what-the-last-runs-and-readings-left).** A lone machine refused a put as overloaded, two seconds after the cluster was healed. Its disk was still busy with a checkpoint that it had begun
 while it was a hundred times slower, since healing did not shorten a simulated write that was under way. So the refusal was right, and `World::heal` was at fault.
 
-A last batch at `be020ca`, seeds 9900000..9912000, had [four more failures](bugs.md#what-the-last-runs-and-readings-left).
+A last batch at `be020ca`, seeds 9900000..9912000, had [four more failures](bugs/unnumbered.md#what-the-last-runs-and-readings-left).
 
 With `--only`, seeds 10000000..10026000 ran just some of their clusters, at `207d81a`+ and `2a0740b`+: those with a lost majority in 15,000 seeds, with reboots in 6,000, with twins in 3,000
 and with missing volumes in 2,000. None failed. All 112 scripts passed in 60 timings at `207d81a`+.
 
 **What the seeds never combine.** Watermarks and clean stops come only in the clusters with reboots, and a majority is never lost during a drain or while messages are dropped. A scratch variant
 of `a8cbff8` combined them. Twins with watermarks and clean stops passed in 600 seeds. A lost majority failed in 11 of 2,000, all for
-[one reason](bugs.md#a-recovery-could-not-finish-while-one-of-two-survivors-was-being-drained), and in none of 4,000 more after the fix. The variant is not in the repository.
+[one reason](bugs/unnumbered.md#a-recovery-could-not-finish-while-one-of-two-survivors-was-being-drained), and in none of 4,000 more after the fix. The variant is not in the repository.
 Twins and missing volumes were later added to a cluster with reboots, in one seed of twelve. Of 11800000..11806000, run with only that cluster, none failed.
 
 **Cost.** A seed now simulates about 23 s. In a build with no link-time optimisation, about a tenth of the time went to cloning long keys, because a `SmallVec` clones byte by byte.

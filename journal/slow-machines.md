@@ -53,7 +53,7 @@ nothing. Without that wait it takes 1.9 to 3.5 s.
 In the simulator, with its cost model, six machines and 1,000 operations a second, the p99 is about 11 ms before the fault. It was normal again from the second second after the delay, and from the third after the loss
 of 80% of the processor. The test demands it from the third to the fifteenth. With two slow disks of three the leader stays, and no read takes 10 ms.
 
-On real processes, `tools/measure --nodes 6 --fail delay` (or `starve`, `throttle`, `flap`) strikes the busiest leader 3 s into 30,000 operations a second from 600 scanners. The nodes had five cores
+On real processes, `tools/measure/load --nodes 6 --fail delay` (or `starve`, `throttle`, `flap`) strikes the busiest leader 3 s into 30,000 operations a second from 600 scanners. The nodes had five cores
 of the development machine, whose other cores were compiling, so single slow seconds may be noise. *Normal after* runs to the end of the last second in which a busy group's p99 was over 10 ms. That p99 is timed from
 when a request was sent, so it leaves out the backlog that a scanner then works off, which took up to a second more. No answer was wrong.
 

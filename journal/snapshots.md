@@ -44,13 +44,14 @@ The revision is a multiple of 2^20, so that openings at the same time mostly agr
 - **A table that was dropped and made again seemed to have been empty,** and `rewind --revert-writes` would have emptied it. A review found that. A pin now has the number of the last table.
 - A new leader moves its counter on by 2^25, so an election between the rounds makes them begin again.
 - **A snapshot was given, and at once refused some keys as too old.** Seed 1000172 showed it. A leaf that had changed beyond the revision with no pin reached a group whose own pin was in time, and the giver was not waited for, since it no longer had the keys. A leaf that arrives unreadable now makes that pin late. With only that change, the seed's trace is the same until the opening, which then begins again. Other changes have since moved that seed, so the case still needs a script.
+- **The same refusal had a second cause,** which seed 2023 showed. A pin counted as in time since it lay within the leap of a later one. But leaves that had been sealed between the two pins were vouched for only at the later one's exact revision. A joined voucher now reaches as far back as its parts do.
 - The leaves of the parcel index are mostly cold when they are written, so each would have been kept whole. They now keep nothing.
 
 The simulator catches 15 planted bugs of snapshots, from a cold write that keeps nothing to an opening that hears only one group.
 
 ## What it costs
 
-The figures are from `tools/measure-snapshots`, with the release profile, on one quiet computer of 32 cores unless they say otherwise.
+The figures are from `tools/measure/snapshots`, with the release profile, on one quiet computer of 32 cores unless they say otherwise.
 
 **The main job** on three nodes that share 8 cores, in runs that took turns. `88700521` has tables too.
 
@@ -74,7 +75,7 @@ We have not profiled that, or run it on separate machines. Every group is asked 
 | The whole scan, s | 2.24 | 2.60 | 2.48 |
 | A count, ms | 44 | 242 | 466 |
 
-A plain read meets no history, so we suspect the thinning, or leaves that are still cold. We have not shown either. The next step is a profile, and the same run with `--settle 60`.
+A plain read meets no history, and the cost passes. On a busy computer, three whole scans took the nodes 533 to 598 ms of processor time with no snapshot, 783 to 832 ms some 10 s after the overwrites, and 522 to 676 ms some 20 s later. Counts took 20 to 40 ms throughout. So it is the thinning, which runs beside the reads.
 After a range delete of everything, a plain scan took 243 ms under the snapshot, and 31 ms once that was released.
 
 **Memory and disk.** On a busy computer, three nodes with a cache of 32 MiB had a million records overwritten three times, each time under a further snapshot, and then deleted. They peaked at 208 MiB, of the 288 that they may take, and at 101 before the first snapshot. Their files grew from 0.8 to 1.85 GB, and had 0.25 GB 25 s after the release. The first snapshot gave the same export as before.

@@ -1,6 +1,6 @@
 # An hour in which nothing may grow
 
-`tools/soak`: three nodes with 128 MiB of cache each, 100,000 operations a second for an hour, and a retention of one minute. So the data turns over 60 times.
+`tools/measure/soak`: three nodes with 128 MiB of cache each, 100,000 operations a second for an hour, and a retention of one minute. So the data turns over 60 times.
 
 **Memory, disk, the tree and p99 are flat.** It took four runs to show it of p99, since the first three had no cores to themselves or too few. No answer was wrong, and each tree was sound at the end.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A build sent entries in the order of their records, so each landed in another leaf of the index. Beyond the cache it made [10,000 to 30,000 a second](bug-506-large-index-builds-slowly.md), and 100 million records were never finished.
+A build sent entries in the order of their records, so each landed in another leaf of the index. Beyond the cache it made [10,000 to 30,000 a second](bugs/506-large-index-builds-slowly.md), and 100 million records were never finished.
 The floor is to read each record once, and to write each leaf of the index once.
 
 ## The options
@@ -27,15 +27,15 @@ The floor is to read each record once, and to write each leaf of the index once.
 
 ## What it gained
 
-`tools/measure-index build --records 100000000 --cache-mb 256`, once, with three nodes on nine cores of a 32-core EPYC and a real disk. The other cores ran other benchmarks. It was before leaves were cut ahead.
+`tools/measure/index build --records 100000000 --cache-mb 256`, once, with three nodes on nine cores of a 32-core EPYC and a real disk. The other cores ran other benchmarks. It was before leaves were cut ahead.
 The build took **167 s** and 806 s of processor time, beside the standard workload at 5,000 a second. No request failed, but their p99 was 115 to 160 ms while entries were sent.
 With leaves cut ahead, 12 million records took 21 s and 84 s of processor time, on four cores with a cache of 32 MiB. That is 7.0 µs a record against 8.1, at another size, so the gain of cutting is not shown by itself.
 
-With 100 million records indexed, a scan from the end and a count with no upper bound took 12 and 11 ms, as they did without the index. `status` took 0.22 s against 0.01 in all three runs, just after the load had ended. That is one pause between two of its censuses, and we did not find why it looked twice.
+With 100 million records indexed, a scan from the end and a count with no upper bound took 12 and 11 ms, as they did without the index. `status` took 0.22 s against 0.01 in all three runs, just after the load had ended. That is one pause between two of its censuses, and it also happens after a load with no index. After a rest, with 10 million records indexed, it took 12 ms.
 
 ## What entries cost inserts
 
-The aim was a p99 within twice that without the index, at 150,000 inserts a second. **It is not met.** These are single runs of `tools/measure-index inserts --nodes 6 --rate 150000`, on six cores of that computer with files in memory. Without the index those cores were nearly full, and the p99 was 6 to 16 ms.
+The aim was a p99 within twice that without the index, at 150,000 inserts a second. **It is not met.** These are single runs of `tools/measure/index inserts --nodes 6 --rate 150000`, on six cores of that computer with files in memory. Without the index those cores were nearly full, and the p99 was 6 to 16 ms.
 
 | With the index | Served a second | p99, ms | Failed |
 |---|---|---|---|
@@ -51,17 +51,28 @@ The aim was a p99 within twice that without the index, at 150,000 inserts a seco
 |---|---|---|
 | `49cb1986` | 141 to 150 | None |
 | As it is | 126 to 149 | 0; 90,300; 192,194; 272,865 |
-| With [each new entry counted](patches/entries-count-as-load.patch) | 146 to 149 | 0; 523; 14,236; 19,351 |
+| With each new entry counted | 146 to 149 | 0; 523; 14,236; 19,351 |
 
-That patch should be applied. It has met no test but these runs, and we do not know the cause of the difference that remains.
+Each new entry counts again now.
 
 We guessed that the tail was the burst of entries every 200 ms, and smaller batches only made it worse. The last two rows spare the inserts by letting the index fall 11 s behind, and a window of 512 would starve an index that lies in many groups.
 
 The cost is in the index's leaves. With over 2,048 unsaved, a group saves a leaf again after nearly every entry, with all that it has taken since it was last written whole. The store's thread was 31% of the nodes' time, and searching and copying leaves another 20%.
 
-**The next design** keeps new entries out of the leaves. A group of the index would add them to one sorted table in memory, which a checkpoint saves as one run and a lookup reads beside the leaves. Runs would be merged into the leaves in order, as a build is. A handoff must then take its share of the runs along.
+[A redo log](redo-log-of-entries.md) has since removed those saves.
+
+## Spreading the range first
+
+A build's entries all went to one group, and nothing moved them but the balance of disks. Lookups did not count as load either. So one machine's thread bounded the lookups of a whole cluster.
+
+| | Verdict |
+|---|---|
+| Cut the range evenly by the first bytes of an id | Real ids share a carrier's prefix, and would all land in one part |
+| Gather a sample on one machine, and cut at its quantiles | Its parts are the most even, but it needs a coordinator that outlives failures |
+| **Each group cuts at the entries of a few of its own records** | It needs no state, and uses the scattering of bulk loads. Parts are of random sizes, and ordinary moves correct what matters |
+
+The groups make about 128 cuts, or two each, while they sort. They send nothing for two seconds. A cluster with less than 16 runs of data makes none. Reads of entries now count as load, too.
 
 ## What is left
 
-- A build's entries all go to one group at a time, so it does not get faster with more machines. Its range should be scattered by a sample of the runs.
 - A scan that is purged during a build may have its entry in a run, which is then stored after the purge. No lookup shows it.

@@ -24,7 +24,7 @@ These are thousands a second, on a quiet 32-core EPYC, with three nodes on 8 cor
 
 | | `53923e61` | Now | Goal |
 |---|---|---|---|
-| `put_many` of 100,000 records (`tools/measure-python`) | 50 | 78, 85, 81 | 3 times: missed |
+| `put_many` of 100,000 records (`tools/measure/python`) | 50 | 78, 85, 81 | 3 times: missed |
 | `get_many` | 34 | 114, 113, 116 | 5 times: missed |
 | `Get` of one key, from `h2load` with 1,800 calls in flight, for 3 s. Its answers were not checked | 183 | 216, 223, 214 | 2 times: missed |
 

@@ -3,7 +3,7 @@
 **The problem.** An outside review showed four ways to outgrow the 16 MiB frame: a handoff of a leaf that had grown while its split was queued, a
 snapshot's list of unchanged runs, a snapshot's sessions, and the answer to a page repair. The server logged a line and dropped the envelope, and the sender
 tried again for ever. The repair also took both healthy peers to 3.5 GB, by the review's measure. We had met the class before, with sessions in a handoff, and had
-answered with one more threshold ([bugs](bugs.md)).
+answered with one more threshold ([bugs](bugs/unnumbered.md)).
 
 ## Options
 
@@ -39,7 +39,7 @@ Fragments were kept as the fourth user of the stream, for any envelope that is t
 The review's reproductions, in the development build on a busy machine: the four above pass. So do the two that were not the aim, a new disk behind a link of 100 Mbit/s
 (17 s for the whole script), and the rebuilding of a replica of six million records in small leaves, which allows its peers no stall over 250 ms. We did not measure throughput.
 
-Seeds now draw sizes too. Of the first 4,000, with one piece in flight, two failed, both by [merges that had nothing to do with sizes](bugs.md#interior-nodes-merged-and-split-for-ever).
+Seeds now draw sizes too. Of the first 4,000, with one piece in flight, two failed, both by [merges that had nothing to do with sizes](bugs/unnumbered.md#interior-nodes-merged-and-split-for-ever).
 In the last 3,400 of them a handoff was applied in part some 250,000 times, with 86 crashes at that moment, and 98,000 envelopes arrived in pieces. With that fix, eight pieces in
 flight and survey reports in pages, 1,500 further seeds passed and reached every coverage point.
 

@@ -117,4 +117,4 @@ In 76002095 a leader with a hung store refused a put while a follower seems to h
 |---|---|
 | The simulated operator's check that `status` admits a failed request | A refusal as overload now passes if the keys are long and `status` has the note, **which is weaker** |
 | `a_step_shows_in_full_after_two_windows_…` | It demands the step after one |
-| The tests of the reserve of sessions | See [bug 48](bug-48-invented-sessions.md#a-larger-share-for-a-proxy) |
+| The tests of the reserve of sessions | See [bug 48](bugs/48-invented-sessions.md#a-larger-share-for-a-proxy) |

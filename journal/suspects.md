@@ -4,7 +4,7 @@
 
 A restart needed a majority, and a recovery or a revocation one machine more, so that the two shared two machines and one rollback could hide nothing ([restart-quorums](restart-quorums.md)).
 But a cluster of three must be able to replace a dead machine, so the list of electors could change on a bare majority. We remembered the laggards of such a change, and had to forget them when they were drained.
-A drained laggard and one image then passed their restart check ([bug 322](bug-322-restart-misses-a-recovery.md)). We had called that impossible to fix, since to those two it looks like a power cut.
+A drained laggard and one image then passed their restart check ([bug 322](bugs/322-restart-misses-a-recovery.md)). We had called that impossible to fix, since to those two it looks like a power cut.
 
 It does, but they need not pass after a power cut without an operator's word. Their groups need that word anyway.
 

@@ -23,7 +23,7 @@ The seed was 99100000, and 99100001 for the second torture.
 | Seeds of the seven kinds | 200 each | Passed |
 | Torture | 20 minutes, 8.2 million answers, 204 faults | Passed |
 | Torture with TLS, two proxies, three shards and the parcel index | 20 minutes, 6.5 million answers, 202 faults and 717 of proxies | Passed. Of its standard workload 37% failed, against 9% in the plain run |
-| `tools/rolling-upgrade` from `53923e61` | With TLS and without | Passed |
+| `tools/release/rolling-upgrade` from `53923e61` | With TLS and without | Passed |
 | Every story but `thousand` | 132 stories, 1,401,645 operations, 1,875 faults | 112 held, both harms were reported, two are bug 17, and 16 are below |
 | Stories with three shards | 35 stories, 715,508 operations, 703 faults | 30 held, and five are below |
 | `thousand` | | Not run, for want of time |
@@ -84,7 +84,7 @@ The load on the 32 cores was mostly 70 to 170, and up to 400 while other tests r
 | Seeds of the seven kinds, 200 each | One failed, by bug 304 | Passed, as did 900 more of the kind `feed` |
 | Torture | Stopped after 14 minutes, with no verdict | Passed: 20 minutes, 8.2 million answers, 239 faults. Of its standard workload 6% failed |
 | Torture with TLS, two proxies, three shards and the parcel index | The same | Passed: 20 minutes, 7.5 million answers, 251 faults and 751 of proxies. Of its standard workload 18% failed |
-| `tools/rolling-upgrade` from `53923e61`, with TLS and without | Passed | Passed |
+| `tools/release/rolling-upgrade` from `53923e61`, with TLS and without | Passed | Passed |
 | Stories | All 132 but `thousand`: 3,178,696 operations, 2,152 faults. 127 held, both harms were reported, two are bug 17, and `moved-hosts` failed | The 32 longest and 18 short ones: 930,920 operations, 743 faults. 46 held, both harms were reported, one is bug 17, and `edges` could not finish. The others were left out to make room for the seeds |
 | Stories with three shards | Stopped before any had ended | All 35 held: 1,240,885 operations, 778 faults |
 | `thousand` | Not run | Held: 1,000 nodes, 16,155 operations, 53 faults |
@@ -135,15 +135,15 @@ On `883e7928`, the stories, the torture and the seeds shared twelve cores, on a 
 | `thousand`, among those | `883e7928` | Only 600 nodes, since it had twelve cores. 15,763 operations, 33 faults | Held, which says nothing of B13 |
 | Torture with TLS, two proxies, three shards and the parcel index | `883e7928` | 12 minutes, 2.5 million answers, 122 faults and 429 of proxies | Passed. But 76% of its standard workload failed, against 18% in the second pass. We did not show that the crowding was the cause |
 | Seeds | `883e7928` | 1,000 of the 10,000 that were planned: 99400000..99401000 | Two failed |
-| `tools/rolling-upgrade` from `ddb46317` and `53923e61` | `7128165d` | Each with TLS and without | All four passed five stages and failed in the sixth |
+| `tools/release/rolling-upgrade` from `ddb46317` and `53923e61` | `7128165d` | Each with TLS and without | All four passed five stages and failed in the sixth |
 | A record of the commands, both Python clients and plain gRPC, directly and through proxies, with an independent judge | `7128165d` | 150 seconds of faults on five nodes of two shards: 455,517 events, 29 faults | Held |
 | The six stories below, again with the same seed and less beside them | `7128165d` | 171,259 operations, 159 faults | All held, which does not explain their failures |
 | The same torture, with the seed 99500000 | `7128165d` | 3 minutes, 966,331 answers, 38 faults | Passed. Of its standard workload 39% failed |
 
 | Failure | What happened | Verdict |
 |---|---|---|
-| Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bug-560-snapshot-amends-a-missing-segment.md), since fixed |
-| Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | [Bug 561](bug-561-image-from-just-after-a-vouch.md), since fixed in part |
+| Seed 99400686 | A replica panicked with "a snapshot amends a segment that is not here" | [Bug 560](bugs/560-snapshot-amends-a-missing-segment.md), since fixed |
+| Seed 99400367 | One replica of group 4 was still waiting for the word of both other members when the run ended | [Bug 561](bugs/561-image-from-just-after-a-vouch.md), since fixed in part |
 | `upgrade`, `upgrade-tls` and `one-fault` | Two, one and one requests were not served within five seconds. The examples are scans by the command, which succeeded after 12.1, 9.9 and 5.4 s | Perhaps starved |
 | The rolling upgrades | After interrupting `finalize`, the script waited a minute for `status` to name no problem. `status` said, truly, that the upgrade was unfinished | The script's fault, since the fix of bug 552. Its change in `d85b7810` was not part of this check |
 | `edges` | Only ten edges moved, and the story needs 20 | Perhaps starved, as in both earlier passes |
@@ -166,4 +166,4 @@ The stories ran thirteen at a time on sixteen cores. The whole CI shared the com
 - In `thousand`, `local up` exited with 3 after 31 s, because one node sent no greeting within five seconds. It founded no cluster, and said that it had left no node running.
   The load was about 155, so that node may have been starved. No node's log was kept, so we cannot rule out a fault of the product. The story was not run again, and last held with 1,000 nodes on `bd1bd5e6`.
 
-The six stories that failed in the third pass held. This pass ran no seeds, no torture, no `tools/rolling-upgrade` and no stories with `--shards 3`.
+The six stories that failed in the third pass held. This pass ran no seeds, no torture, no `tools/release/rolling-upgrade` and no stories with `--shards 3`.

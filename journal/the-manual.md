@@ -13,7 +13,7 @@ The result had 183 KB in 20 pages, of which the README, the guide and operations
 **About 37 KB of the saving is a move and not a cut.** Surveys of internal bounds, the Rust client's timers and old figures now stand in this journal, as records of that commit, and will not be kept current.
 
 Checking against the help found three stale texts there: the watermark is no longer synced with each batch, the data may be far more than 30 times the cache, and a backup can go to a bucket.
-`tools/links` now covers the journal too, which had five dead links already.
+`tools/lint/links` now covers the journal too, which had five dead links already.
 
 ## Where each page went
 
@@ -24,7 +24,7 @@ that remains in another sense counts as kept, and a lost sentence without such a
 |---|---|---|---|
 | `guide` | guide; its bounds in limits | One depot's old figures, to [the old figures](figures-before-format-8.md#sizing-and-one-depot) | The table of `import`'s flags and `RIGHTLINK_CLUSTER_ID` (the help). Its rules for stray quotes and `micros`, and its two reserving writes (its errors and `import/ids.rs`). Some names of the Rust client (its documentation). The example of a missed late upload |
 | `grpc` | guide for Python; protocol for the rest | Its cost and YCSB, to [the old figures](figures-before-format-8.md#grpc-and-ycsb) | The calls' names and the receipt's 22 bytes (`store.proto`). `--require-cluster-id` (the help) |
-| `operations` | operations; expiry in the runbook | CPU, repair and cache figures of `61b4a9f`, to the old figures | The `useradd` and `install` lines, which one sentence and the `.deb` replace. `--settle` and `RIGHTLINK_CONFIG` (the help). When a small zone takes more replicas ([bug 100](bug-100-one-machine-takes-all.md), `surplus.rs`). The 20 s between idle checkpoints |
+| `operations` | operations; expiry in the runbook | CPU, repair and cache figures of `61b4a9f`, to the old figures | The `useradd` and `install` lines, which one sentence and the `.deb` replace. `--settle` and `RIGHTLINK_CONFIG` (the help). When a small zone takes more replicas ([bug 100](bugs/100-one-machine-takes-all.md), `surplus.rs`). The 20 s between idle checkpoints |
 | `installing` | operations; what has been run, in testing | The steps for Kubernetes, to the head of `deploy/kubernetes.yml` | |
 | `proxies` | operations, security, limits and metrics | How to measure one, and its cost, to [proxy](proxy.md#measuring-it) | The local example, and the 0.2 s to leave a frozen proxy |
 | `upgrading` | operations; its JSON in metrics | | The text of the refusal between releases |

@@ -1,6 +1,6 @@
 # Three hundred nodes
 
-[The summary](figures-before-format-8.md#three-hundred-nodes) says what the machines were. This is every run that we made on them with `tools/fleet`, and what each taught us. There were two clusters, each of 79 hosts.
+[The summary](figures-before-format-8.md#three-hundred-nodes) says what the machines were. This is every run that we made on them with `tools/measure/fleet`, and what each taught us. There were two clusters, each of 79 hosts.
 All runs had 4 billion records of 16-byte values, 9,000 scanners and TLS, and were built without link-time optimisation. None gave a wrong answer. We did not run `check` on either cluster, or read the new records back afterwards.
 
 ## The first cluster

@@ -10,4 +10,4 @@ answered in another. `Leader` had nineteen fields, for three jobs. One struct wa
 and 412.6. That includes the simulator's own work. We also ran three real nodes at 150,000 operations a second for 8 s, alternately, with their data in memory, on a computer that was crowded
 with builds. They took 7.7, 5.1, 8.2 and 7.5 s of user time before, and 7.0, 7.4, 8.3 and 5.0 s after. Two runs before and one after had failed requests. That shows nothing either way.
 
-We left `Env`, which every part of a machine is handed. It is wide, but the parts would otherwise take half a dozen arguments each. Reading also found [a bug](bugs.md#no-scan-could-get-past-a-cut-ahead-of-very-long-keys).
+We left `Env`, which every part of a machine is handed. It is wide, but the parts would otherwise take half a dozen arguments each. Reading also found [a bug](bugs/unnumbered.md#no-scan-could-get-past-a-cut-ahead-of-very-long-keys).

@@ -4,7 +4,7 @@ TLS had to go round 9,000 clients without slowing a cluster that does not use it
 
 ## The cost
 
-Three nodes on 8 cores and the generator on 8 others, with `tools/measure [--secure]`. The standard workload for 6 s, in three alternating runs. The box's
+Three nodes on 8 cores and the generator on 8 others, with `tools/measure/load [--secure]`. The standard workload for 6 s, in three alternating runs. The box's
 other 16 cores were busy, so trust the CPU more than the tails.
 
 | | Server CPU an operation, µs | p50, ms | p99, ms |

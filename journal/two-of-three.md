@@ -27,7 +27,7 @@ already down or stopping.
 
 That leaves the order in which A stops first and C goes down afterwards. If C crashes, no design covers it for either choice of C: the survivor
 cannot tell "C is dead" from "I am cut off, and A has been back with C". If C is stopped cleanly, its own token binds it to the holder, so the holder can
-give C's last report to A. That cost one message. It [no longer proves a machine that has rebooted](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of), which may be an image.
+give C's last report to A. That cost one message. It [no longer proves a machine that has rebooted](bugs/05-restored-image.md#an-image-that-only-the-holder-knew-of), which may be an image.
 
 For a stop of the whole cluster we considered tokens that the machines hold for each other on their disks. They would be right about one restored disk,
 and silently wrong about two, which is what restoring a cold backup of the cluster gives. Today that case is refused, and it stays so.
@@ -52,7 +52,7 @@ second power cut within them would have lost the proof.
 
 ### What it costs
 
-We measured `7d11ddc` with `tools/measure` on a 32-core AMD EPYC machine that ran nothing else: three nodes on 8 cores, three runs of 4 to 8 s each.
+We measured `7d11ddc` with `tools/measure/load` on a 32-core AMD EPYC machine that ran nothing else: three nodes on 8 cores, three runs of 4 to 8 s each.
 **The machine had one disk, so the watermarks shared it with the data.** A second device may do better. Times are in ms, for the slowest kind of operation.
 
 | Load | Watermarks | Median | p99 | CPU for an operation, µs |

@@ -7,9 +7,9 @@ an operator's word for any disk. The last two let a process take part without so
 
 | Bug | The run |
 |---|---|
-| [5](bug-05-restored-image.md) | One restored image was believed beside a replaced process that still held its token, or beside a holder that had missed a `vouch` |
-| [10](bug-10-original-after-a-vouch.md) | After `vouch` for a copy, the original returned on its mark, and served old values with the member that had been away |
-| [63](bug-63-refusal-after-a-clean-stop.md) | A token bound a machine to one peer, so two sound disks refused when that peer failed |
+| [5](bugs/05-restored-image.md) | One restored image was believed beside a replaced process that still held its token, or beside a holder that had missed a `vouch` |
+| [10](bugs/10-original-after-a-vouch.md) | After `vouch` for a copy, the original returned on its mark, and served old values with the member that had been away |
+| [63](bugs/63-refusal-after-a-clean-stop.md) | A token bound a machine to one peer, so two sound disks refused when that peer failed |
 
 Each had an argument that it could not be fixed. Those arguments assumed that a clean reboot beside a dead member needs no operator, and that a copy can be vouched for. We had chosen both
 features ourselves.
@@ -18,13 +18,13 @@ features ourselves.
 
 | Option | Verdict |
 |---|---|
-| Mend tokens further | [Three attempts](bug-63-refusal-after-a-clean-stop.md#attempts-that-failed) each let an old disk be believed |
+| Mend tokens further | [Three attempts](bugs/63-refusal-after-a-clean-stop.md#attempts-that-failed) each let an old disk be believed |
 | Let `vouch` cover a copy, and publish that in the roster | This was the previous design. The original and the absent member need not hear of it |
 | Let a watermark excuse a silent voter, or a lost disk | One restored image loses a write (`WatermarkExcusesSilence`, `WatermarkExcusesLostDisk`) |
 | Outside witnesses excuse the silent voter | Every write would have to wait for them, or they would not know of it. A group could then not serve alone. This was only argued |
 | **The mark, or every other voter. `vouch` turns a watermark that fits into a mark** | Chosen |
 
-The price is [bug 64](bug-64-refusal-after-a-power-loss.md), which now includes a clean reboot beside a dead member. It is part of [the fault model](../docs/fault-model.md#what-is-refused).
+The price is [bug 64](bugs/64-refusal-after-a-power-loss.md), which now includes a clean reboot beside a dead member. It is part of [the fault model](../docs/fault-model.md#what-is-refused).
 `status` names the machines that should not be rebooted, and a node that is stopped in that state logs the command that it will need.
 
 With tokens went their holders, nonces, relayed reports and roll call, and the renewals of an incarnation. With tests and documents, the change removed 2,867 lines and added 1,947.
@@ -48,7 +48,7 @@ So a claim's number is the highest known plus one, and two claims of one number 
 
 | | Before | Now |
 |---|---|---|
-| D21 | A healthy range depends on no dead group: not on its parent's home, nor on the roster's group. | The same, and: A range that is moving belongs to both its groups. See [bug 105](bug-105-handoff-needs-both-groups.md) |
+| D21 | A healthy range depends on no dead group: not on its parent's home, nor on the roster's group. | The same, and: A range that is moving belongs to both its groups. See [bug 105](bugs/105-handoff-needs-both-groups.md) |
 | D22 | With `--watermark-dir`, any two members of a group serve a few seconds after they have started, also after a power cut, with no operator. | With `--trust-watermark`, and otherwise the same |
 | D23 | Without a watermark, two members serve in every "yes" row of the table of reboots, and in each "no" row when the third returns or an operator vouches. | Two members whose processes have only restarted serve with no word for their disks. If one has rebooted, they refuse until the third returns with its disk, or until one `vouch`, which `status` prints. |
 | D37 | A watermark that is missing, damaged, stale, deleted or turned on or off is safe. A disk that is behind its watermark is known to have lost data. | "moved" takes the place of "turned on or off" |

@@ -17,7 +17,7 @@ covers messages and disks, since the log is both.
 the types are private. It fired on its first rebase, at a new field of the roster. It cannot see a layout that is written by hand.
 
 **Tried** with three builds of `cae32b3` that differed only in their numbers: A writes 3 and reads 3, B reads 4 as well, and C writes 4. So this tests the handshake, and no
-real change of format, of which there has been none. `tools/rolling-upgrade`, five nodes, 5,000 operations a second, unoptimised builds on a busy box:
+real change of format, of which there has been none. `tools/release/rolling-upgrade`, five nodes, 5,000 operations a second, unoptimised builds on a busy box:
 
 | | Operations | Failed or wrong | Longest stall, ms |
 |---|---|---|---|
@@ -26,7 +26,7 @@ real change of format, of which there has been none. `tools/rolling-upgrade`, fi
 | C back to B | 75,000 | 0 | 168 |
 | A to C | Both sides refused, and logged why. The tool failed, as it should | | |
 
-Starting A on a directory that C had used found [a bug](bugs.md#a-directory-of-a-later-format-was-called-a-failed-disk). B then ran on it, and the cluster was whole.
+Starting A on a directory that C had used found [a bug](bugs/unnumbered.md#a-directory-of-a-later-format-was-called-a-failed-disk). B then ran on it, and the cluster was whole.
 `status` shows a machine that it cannot understand as down, and only the logs say why.
 
 **The systemd unit** passes `systemd-analyze verify`. Its command ran as its user on four machines in a network namespace, with TLS, by the steps of

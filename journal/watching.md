@@ -59,6 +59,6 @@ A picture of 300 machines has 91 kB, and a scrape took 3 ms. A thousand machines
 
 Beyond 18 machines, the console draws each as a square. This is the page fed with a made-up answer from 1,000, four of them down:
 
-![A thousand machines in three zones, and their two thousand groups](../docs/figures/console-1000.png)
+![A thousand machines in three zones, and their two thousand groups](figures/console-1000.png)
 
 The manual of `e06e3247` gave these costs. Measuring takes about 0.3% of a machine's CPU. With 300 idle machines on one box and no TLS, the console cost the machine that served it 4% of a core, for one viewer and for twenty alike.

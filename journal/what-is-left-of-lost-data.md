@@ -13,7 +13,7 @@ Every numbered bug that lost data or answered wrongly is fixed in format 10, or 
 | A restore, a fork, a recovery and `upgrade finalize` let wrong clocks overrule a true one | [The same](revisions-after-rollbacks.md#wrong-clocks-outvoted-a-true-one) | Fixed. They wait until all clocks agree, unless the operator attests to one |
 | Before `upgrade finalize`, a flood of deletes could leave deleted, expired scans in a continued backup | [holds](holds.md#before-the-upgrade-is-finalized) | Fixed. The increment is refused. A machine that still runs `49cb1986` keeps that release's fault within one depot |
 | `cert revoke` exited with 0 without asking a machine that was drained while it was cut off. A rebooted bare majority took `vouch` from an admin whose revocation a rollback had hidden | [revocations](revocations.md), [suspects](suspects.md) | Fixed, after both showed on real processes. The command names removed machines until they say farewell or `drain --gone` is run. Such a majority takes commands only from each machine's own certificate |
-| The audit trail: a rollback asked only its partners, and `/readyz` could be one ping early | [Bug 528](bug-528-disks-in-turn-lose-the-trail.md#rollbacks-and-the-machine-that-returns) | Fixed, after both lost entries in the simulator. Every start without a mark asks every machine, and one that has been away passes its entries on before it is ready |
+| The audit trail: a rollback asked only its partners, and `/readyz` could be one ping early | [Bug 528](bugs/528-disks-in-turn-lose-the-trail.md#rollbacks-and-the-machine-that-returns) | Fixed, after both lost entries in the simulator. Every start without a mark asks every machine, and one that has been away passes its entries on before it is ready |
 
 ## Cases that refuse or mislead
 

@@ -13,10 +13,10 @@ The smallest cluster that answers them has a core for each node, which is 75 hos
 
 ## How to repeat it
 
-`tools/fleet` ends with this table for the steps that it was given, and `tools/measure --table` prints it for a cluster on one computer.
+`tools/measure/fleet` ends with this table for the steps that it was given, and `tools/measure/load --table` prints it for a cluster on one computer.
 
 ```sh
-tools/fleet --hosts ... --me N --generators 18 --echo-hosts 18 --pipelines 3 disks up preload echo:500000:15 proxied:500000:120 \
+tools/measure/fleet --hosts ... --me N --generators 18 --echo-hosts 18 --pipelines 3 disks up preload echo:500000:15 proxied:500000:120 \
     'proxied:500000:120:--in-flight 8' pipelined:500000:30 pipelined:1500000:15 pipelined:3000000:10 count:45s check
 ```
 
@@ -87,7 +87,7 @@ Two smaller ones showed too. While pipelined clients' searches were forwarded, t
 We first kept the ranges in the order of their high keys, so that a request for recent keys would pass over the groups that hold the past. **That gained nothing.** A scan asks up to its depot's end, and all of that was noted for the group that answered it.
 So every group that had served one old scan counted as a former group of the newest keys, and each request presented as many receipts as it had room for. Now only the keys up to a page's cursor are noted.
 
-These are two runs of the receipts' code alone, for 100 scanners that have each made two minutes of the standard mix over 600 groups. **The full size has not been run again.**
+These are two runs of the receipts' code alone, for 100 scanners that have each made two minutes of the standard mix over 600 groups. [The full size](the-target-on-separate-machines.md#the-main-job-at-full-size) then failed 2.1%, on worse hosts.
 
 | | µs for each request | Receipts that it presents |
 |---|---|---|

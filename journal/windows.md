@@ -6,8 +6,8 @@ Elections take a tenth of a second and requests have five, yet requests failed w
 The client had four brakes, each added for one case: a backlog that was shed after half the timeout, a detector of its growth, a limit for each connection, and a ration for a machine whose queue was full.
 
 - The real timeout was 2.5 s, since a backlog that still grew then lost everything older than 50 ms.
-- One limit served all ranges, so a frozen leader held the others up ([bug 56](bug-56-dead-range-uses-up-a-callers-places.md)).
-- The limit was fixed, so what was served in an overload took up to 4 s, and slow machines collapsed ([bug 89](bug-89-queues-that-outlast-the-timeout.md)).
+- One limit served all ranges, so a frozen leader held the others up ([bug 56](bugs/56-dead-range-uses-up-a-callers-places.md)).
+- The limit was fixed, so what was served in an overload took up to 4 s, and slow machines collapsed ([bug 89](bugs/89-queues-that-outlast-the-timeout.md)).
 - Scanners took a slow leader for a dead proxy. One frozen zone caused 6,000 dials.
 
 The simulator's clients had no backlog, which lived in the drivers. The queues are now in the router, so they run what ships.
@@ -16,7 +16,7 @@ The simulator's clients had no backlog, which lived in the drivers. The queues a
 
 [The protocol's page](client-retries.md#when-the-cluster-is-overloaded) has the rules, and `client/flow/` in the core crate has the code. These are the reasons.
 
-**The machine says how long its queue is.** [An earlier window](back-pressure.md) went by the client's own measure of delay, and [refused two requests in five on a slow disk](bug-60-window-and-slow-disks.md).
+**The machine says how long its queue is.** [An earlier window](back-pressure.md) went by the client's own measure of delay, and [refused two requests in five on a slow disk](bugs/60-window-and-slow-disks.md).
 A latency that climbs looks exactly like a queue that builds. A machine reports a wait only when more than a turn's requests are waiting, so a cut cannot shrink its batches.
 
 **A flow is a group, and not a connection.** Its window and queue then lie wholly in front of the router: an operation that waits has no attempt, timer or id, and is never moved when a leader changes.
@@ -141,7 +141,7 @@ Kills, freezes and cuts at 70% of the peak failed nothing there before either, f
 
 ### On real nodes
 
-Twelve nodes shared two cores of a quiet EPYC, with files in memory. `3e73f1c4` and the patch's first version took turns. The peaks are those that `tools/overload` found for the former.
+Twelve nodes shared two cores of a quiet EPYC, with files in memory. `3e73f1c4` and the patch's first version took turns. The peaks are those that `tools/measure/overload` found for the former.
 Each fault struck the four busiest nodes that share no group, for 5 s, at 70% of the peak. **No request failed in a fault with either build,** so this rig did not reproduce the refusals. No answer was wrong in a fault.
 The host withheld 10 s of processor time from the patch's first run, and under 1 s from the others.
 

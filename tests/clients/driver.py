@@ -46,7 +46,7 @@ async def main(kind: str, address: str, timeout_s: str) -> None:
         client = await view if inspect.isawaitable(view) else view
     for call, key, value in map(str.split, sys.stdin):
         try:
-            print("done", *map(bytes.decode, await make(client, call, rightlink.Key.parse(key), value.encode())), flush=True)
+            print("done", *map(bytes.decode, await make(client, call, bytes.fromhex(key), value.encode())), flush=True)
         except rightlink.Error as error:
             [cause] = error.failures.values() if isinstance(error, rightlink.Incomplete) else [error]
             print(ENDINGS[type(cause)], cause, flush=True)

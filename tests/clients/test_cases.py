@@ -1,14 +1,13 @@
 """Every client meets every fault of cases.txt with every call, and the records must then agree with what it has said.
 
 A client joins with a *driver*, and a line in `DRIVERS`. That is a program which is given the cluster's address and a timeout in
-seconds, and any certificate's directory in RIGHTLINK_TLS and table in RIGHTLINK_TABLE. It keeps one client, reads `CALL KEY VALUE`, and
+seconds, and any certificate's directory in RIGHTLINK_TLS and table in RIGHTLINK_TABLE. It keeps one client, reads `CALL HEX_KEY VALUE`, and
 answers each with a line that begins with one of the table's endings. After `done` comes the value that a read has found, and after
 any other ending whatever explains it. A `scan` is of that key alone, and a `put_many` has that one record. A
 `consistent_export` opens a snapshot of the key, reads it there, and releases the snapshot. An `atomic` puts the key, and checks
 that the key with `-left` added has no record.
 """
 
-import os
 import signal
 import subprocess
 import sys
@@ -23,6 +22,7 @@ from pathlib import Path
 
 import pytest
 from cluster import PATIENCE_S, PROGRAM, Cluster, insist, until
+from libraries import ENVIRONMENT, JAVA, TARGET
 from wiretap import Fate, Wiretap, in_turn
 
 from rightlink import Key, Refused
@@ -32,6 +32,8 @@ DRIVERS = {
     "rust": [PROGRAM.parent / "examples/driver"],
     "python": [sys.executable, HERE / "driver.py", "blocking"],
     "asyncio": [sys.executable, HERE / "driver.py", "asyncio"],
+    "go": [TARGET / "go/driver"],
+    "java": [*JAVA, "rightlink.Driver"],
 }
 (_, *CALLS), *ROWS = (line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#")
 READS = {"get", "scan", "consistent_export"}
@@ -54,14 +56,14 @@ class Caller:
         self.before, self.overwritten = None if call == "put_if_absent" else b"old", None
 
     def start(self, stack, address, timeout_s, tls, table):
-        command, env = [*DRIVERS[self.client], address, str(timeout_s)], os.environ | ({"RIGHTLINK_TLS": str(tls)} if tls else {})
+        command, env = [*DRIVERS[self.client], address, str(timeout_s)], ENVIRONMENT | ({"RIGHTLINK_TLS": str(tls)} if tls else {})
         env |= {} if table == "default" else {"RIGHTLINK_TABLE": table}
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
         stack.enter_context(self._process)
         stack.callback(self._process.kill)
 
     def ask(self, call, key):
-        print(call, key, "new", file=self._process.stdin, flush=True)
+        print(call, key.hex(), "new", file=self._process.stdin, flush=True)
         return self._process.stdout.readline().split()
 
     def may_have(self, ending):
@@ -90,13 +92,14 @@ class Stage:
         self.table = "loads"
         self.cluster.run("table", "create", self.table, "--key", "bytes", "--atomic")
 
-    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False, proof=None):
+    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False, proof=None, standby=None):
         """Stores the records and starts the callers. Each has read its own key, or `proof`, when this returns."""
         self.store()
         for caller in self.callers:
             caller.tap = Wiretap(self.cluster.proxy) if taps else None
             given = [caller.tap.address] if taps else hosts or self.cluster.addresses
-            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls, self.table_of(caller))
+            address = f"{self.cluster.id}@{','.join(given)}" + (f"+{standby.address}" if standby else "")
+            caller.start(self._stack, address, timeout_s, tls, self.table_of(caller))
         for caller in self.callers:
             until("a caller is served", lambda caller=caller: caller.ask("get", proof or caller.key)[0] == "done")
 
@@ -164,6 +167,23 @@ def recovered(stage):
     stage.cluster.heal()
     stage.store()
     yield
+
+
+def site_changes(stage, is_planned):
+    north = stage.cluster
+    south = stage._stack.enter_context(north.followed())
+    stage.connect(standby=south)
+    with north.client() as client:
+        client.put(b"last", b"")
+    until("the standby has every record", lambda: south.run("get", "last", allowed=(0, 1, 3)) == "\n")
+    if not is_planned:
+        stage.kill_all()
+    south.run("standby", "promote", north.dir / "backup", *(["--primary", north.address] if is_planned else ["--stopped", north.id]))
+    stage.cluster = south
+    yield
+
+
+FAULTS |= {"site-cut-over": partial(site_changes, is_planned=True), "site-lost": partial(site_changes, is_planned=False)}
 
 
 @fault
@@ -351,7 +371,7 @@ def table_made_again(stage: Stage) -> Iterator[None]:
 @fault
 def role_of_other_keys(stage: Stage) -> Iterator[None]:
     stage.create_table()
-    stage.connect(tls=stage.cluster.issue("loader", "app:loads/own*=write"), proof="own")
+    stage.connect(tls=stage.cluster.issue("loader", "app:loads/own*=write"), proof=b"own")
     yield
 
 
@@ -373,7 +393,7 @@ def test_every_call_of_every_client_ends_as_the_table_says(row):
         assert not wrong
 
         next(steps, None)
-        with cluster.client() as client:
+        with stage.cluster.client() as client:
             for caller in stage.callers:
                 table = client.table(stage.table_of(caller))
                 assert table.get(caller.key) in caller.may_have(expected[caller.call]), (caller.client, caller.call)

@@ -1,6 +1,6 @@
 """So many reads of a lone node's disk never end. A lookup of a key whose page is sound must still be served.
 
-In the control, fewer hang than the node has threads for.
+Its files are in tmpfs, which cannot be read without waiting. In the control, fewer hang than the node has threads for.
 """
 
 # fails always: 1040

@@ -1,4 +1,4 @@
-"""Three ways in which deleting does not free a full disk, with no other machine to replace it.
+"""Three ways in which deleting did not free a full disk, with no other machine to replace it. The first is fixed.
 
 behind   One disk of three is small, and fills with records while puts go on. All the records that it holds are then deleted.
          What it has missed would fit on the disk, but not in the room that it has left before it learns of the delete.
@@ -8,9 +8,9 @@ reserve  Another program fills all three disks, and gets the blocks of their bal
 single   On the same disks, the delete of a single key is refused although the logs have room. Control: the ballast stays.
 """
 
-# fails always: behind
 # fails sometimes: reserve
 # fails sometimes: single
+# passes: behind
 # passes: behind control
 # passes: reserve control
 # passes: single control

@@ -46,7 +46,7 @@ with Site() as site, contextlib.ExitStack() as mounts:
     while stored < RECORDS and "DISK_FULL" not in (refusal := failure(connection.one(put(key(stored), os.urandom(8192)))) or ""):
         stored += not refusal
     site.until(lambda: min(page_mb()) >= 46 * stored // RECORDS > 30, "the records were not saved")
-    leader = json.loads(site.cli("locate", "k", "--json").stdout)["leader"]
+    leader = json.loads(site.ask("locate", "k", "--json").stdout)["leader"]
     connection = Conn(int(leader.partition(":")[2]))
     for first in range(0, DELETES, BATCH):
         replies = connection.many([delete_of_a_gap(number) for number in range(first, first + BATCH)])

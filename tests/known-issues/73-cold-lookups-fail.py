@@ -2,7 +2,7 @@
 
 In one run on 1,000 nodes, 203 of 600 such lookups failed (journal/many-light-nodes.md). That has not been seen again.
 This is the same step on a cluster that fits beside the other cases, so it is expected to miss in nearly every run.
-It keeps the errors, which that run did not. `tools/scale` and `tools/fleet` make the runs of full size.
+It keeps the errors, which that run did not. `tools/measure/scale` and `tools/measure/fleet` make the runs of full size.
 """
 
 # fails sometimes
@@ -11,8 +11,9 @@ import json
 import shutil
 import time
 
+from commands import REFUSED, UNKNOWN
 from rawclient import Cluster
-from verdict import judge
+from verdict import give_up, judge
 
 NODES, RECORDS, DATA = 60, 200_000, ["--seed", 1]
 
@@ -25,12 +26,15 @@ with Cluster(14000, NODES, "--cache-mb", 4, "--leaf-records", 32) as cluster:
     time.sleep(1)
     for node in emptied:
         shutil.rmtree(f"{cluster.dir}/node-{node}")
-    cluster.restart().check_returncode()
+    if (restart := cluster.restart()).returncode:
+        give_up(f"the nodes did not restart: {restart.stderr}")
     time.sleep(3)
     lookups = ["--mix", "0/100/0", "--old-reads", 1, "--preloaded", RECORDS, "--no-routes", "--rate", 200]
     through = ["--clients", len(emptied), "--cluster", ",".join(f"127.0.0.1:{cluster.ports[node]}" for node in emptied)]
     done = cluster.cli("bench", *DATA, *lookups, *through, "--duration", "3s", "--json")
 print(done.stdout, done.stderr)
+if not done.stdout and done.returncode in (REFUSED, UNKNOWN):
+    give_up("the lookups did not begin")
 report = json.loads(done.stdout)
 if report["wrong_answers"]:
     raise AssertionError("a wrong answer is not this bug")

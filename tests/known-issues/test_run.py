@@ -34,10 +34,10 @@ class RunnerTest(unittest.TestCase):
         (self.directory / name).write_text(f"# {declarations}\n{imports}\n{body}\n")
 
     def assert_exit(self, code, *arguments, listed=(5,), says=""):
-        entries = "".join(f"- **Bug {bug}. It is wrong.**\n\n" for bug in listed)
-        readme = self.directory / "README.md"
-        readme.write_text(f"# Title\n\n## Known issues\n\n{entries}## Next\n\n- **Bug 99.** is in another section\n")
-        places = ["--cases", self.directory, "--readme", readme, "--program", "/bin/true", "--python", sys.executable]
+        entries = "".join(f"| [{bug}](bug.md) | It is wrong |\n" for bug in listed)
+        limits = self.directory / "limits.md"
+        limits.write_text(f"# Title\n\n## Known issues\n\n{entries}## Next\n\n| 99 | It is in another section |\n")
+        places = ["--cases", self.directory, "--limits", limits, "--program", "/bin/true", "--python", sys.executable]
         places += ["--scenarios", self.directory / "scenarios"]
         done = subprocess.run([RUN, *places, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self.assertEqual(done.returncode, code, done.stdout)

@@ -10,7 +10,7 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 BUILT = ROOT / "target/compare"
 # The last release, and the first commit at which the whole system ran and could be measured.
-EARLIER = {"released": "53923e61", "first": "cf68eff"}
+EARLIER = {"released": "49cb1986", "first": "cf68eff"}
 
 
 def call(*command, cwd=ROOT):
@@ -22,8 +22,8 @@ def cargo(source, target, package):
     return target / "release"
 
 
-def rightlink():
-    return cargo(ROOT, ROOT / "target", "rightlink-cli") / "rightlink"
+def rightlink(given):
+    return given.resolve(strict=True) if given else cargo(ROOT, ROOT / "target", "rightlink-cli") / "rightlink"
 
 
 def earlier(name):
@@ -38,8 +38,8 @@ def earlier(name):
     return cargo(source, source / "target", "rightlink-cli") / "rightlink"
 
 
-def generator():
-    return cargo(HERE / "generator", BUILT, "rightlink-compare") / "rightlink-compare"
+def generator(given):
+    return given.resolve(strict=True) if given else cargo(HERE / "generator", BUILT, "rightlink-compare") / "rightlink-compare"
 
 
 def etcd():

@@ -60,16 +60,16 @@ class Store:
 
 
 class Rightlink(Store):
-    """Default settings. Whichever version serves, the current one sends the load."""
+    """Default settings, apart from `flags`. Whichever version serves, the current one sends the load."""
 
-    def __init__(self, options, program, pipelined):
+    def __init__(self, options, program, pipelined, flags=()):
         super().__init__(options)
-        self.program, self.sender = program, install.rightlink()
-        self.pipelined = pipelined
+        self.program, self.sender = program, install.rightlink(options.program)
+        self.pipelined, self.flags = pipelined, flags
 
     def start(self, folder):
         self.cluster = LocalCluster(self.program, len(REPLICAS), self.base_port, cores=self.cores, parent=folder)
-        self.cluster.up()
+        self.cluster.up(*self.flags)
 
     def pids(self):
         return [self.cluster.pid(node) for node in REPLICAS]
@@ -90,7 +90,7 @@ class RightlinkGrpc(Rightlink):
 
     def __init__(self, options, program):
         super().__init__(options, program, pipelined=True)
-        self.sender = install.generator()
+        self.sender = install.generator(options.generator)
 
     def generator(self, rate, load):
         machines = self.cluster.addresses
@@ -107,7 +107,7 @@ class Etcd(Store):
 
     def __init__(self, options):
         super().__init__(options)
-        self.program, self.sender = install.etcd(), install.generator()
+        self.program, self.sender = install.etcd(), install.generator(options.generator)
         self.members = [f"127.0.0.1:{self.base_port + member}" for member in REPLICAS]
 
     def start(self, folder):
@@ -142,12 +142,10 @@ class Etcd(Store):
 
 
 class Postgres(Store):
-    SPARE_LOG_FILES = 16
-
     def __init__(self, options):
         super().__init__(options)
-        self.programs, self.sender = install.postgres(), install.generator()
-        self.pools = pools(*options.postgres_pools)
+        self.programs, self.sender = install.postgres(), install.generator(options.generator)
+        self.pools, self.spare_log_files = pools(*options.postgres_pools), options.postgres_log_files
         self.primary = f"host=127.0.0.1 port={self.base_port} user=postgres dbname=postgres"
         # PostgreSQL will not run as root.
         self.user = "postgres" if os.geteuid() == 0 else None
@@ -177,7 +175,7 @@ class Postgres(Store):
         self.wait_for("PostgreSQL", lambda: self.sql("SELECT 1"))
         table = "CREATE TABLE records (key bytea PRIMARY KEY, value bytea NOT NULL)"
         next_file = "SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()"
-        if self.sql(table, *[next_file] * self.SPARE_LOG_FILES, "CHECKPOINT") is None:
+        if self.sql(table, *[next_file] * self.spare_log_files, "CHECKPOINT") is None:
             raise RuntimeError("PostgreSQL started, but the table could not be made")
         super().stop(signal.SIGINT)
 
@@ -208,7 +206,7 @@ class Valkey(Store):
 
     def __init__(self, options):
         super().__init__(options)
-        self.programs, self.sender = install.valkey(), install.generator()
+        self.programs, self.sender = install.valkey(), install.generator(options.generator)
         self.environment = os.environ | {"LD_PRELOAD": str(install.nodelay())}
         self.pools = pools(*options.valkey_pools)
         self.primaries = [self.base_port + shard * len(REPLICAS) for shard in range(options.valkey_shards)]

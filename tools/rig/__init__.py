@@ -1,6 +1,6 @@
 """Clusters of real processes, for the tools that measure and test Rightlink."""
 
-from .local import RELEASE_PROGRAM, SEEDS, LocalCluster, forget_marks, output_of, pinned
+from .local import RELEASE_PROGRAM, SEEDS, LocalCluster, forget_marks, numbers_of, output_of, pinned
 from .usage import Recorder, Usage
 
-__all__ = ["RELEASE_PROGRAM", "SEEDS", "LocalCluster", "Recorder", "Usage", "forget_marks", "output_of", "pinned"]
+__all__ = ["RELEASE_PROGRAM", "SEEDS", "LocalCluster", "Recorder", "Usage", "forget_marks", "numbers_of", "output_of", "pinned"]

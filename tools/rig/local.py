@@ -25,6 +25,12 @@ def pinned(cores: str | None, *words: object) -> list[str]:
     return [*(["taskset", "-c", cores] if cores else []), *map(str, words)]
 
 
+def numbers_of(cores: str) -> set[int]:
+    """Reads a list of cores as `taskset` takes it."""
+    spans = [[int(end) for end in span.split("-")] for span in cores.split(",")]
+    return {core for span in spans for core in range(span[0], span[-1] + 1)}
+
+
 def output_of(command: list[str], allowed: Container[int] = (0,), **how: Any) -> str:
     """Runs a command and returns its output. An exit code that is not allowed raises an error with its message."""
     done = subprocess.run(command, capture_output=True, text=True, **how)

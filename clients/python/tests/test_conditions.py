@@ -55,3 +55,9 @@ def test_a_retry_gets_the_first_answer_through_any_machine(shared: Cluster) -> N
     with pytest.raises(grpc.RpcError, match="the condition needs"):
         first.call("PutIf", key=key, value=b"v")
     assert not first.call("Get", key=key).HasField("value")
+
+
+def test_the_simple_way_of_the_protocols_page_needs_no_id_and_can_be_repeated_anywhere(shared: Cluster, client: Client) -> None:
+    key = Key(91, 1, "1Z9")
+    answers = [plain(host).call("PutIf", key=key, value=b"belt 4", condition={"absent": True}) for host in shared.addresses]
+    assert ([answer.written for answer in answers], client.get(key)) == ([True, False, False], b"belt 4")

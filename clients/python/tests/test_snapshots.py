@@ -108,3 +108,12 @@ def test_grpc_opens_a_snapshot_and_reads_at_it_through_any_machine(shared: Clust
     assert failure(lambda: now.at("yesterday").call("Get", key=b"k")) == (StatusCode.INVALID_ARGUMENT, REFUSED)
     assert [now.call("KeepSnapshot", id=opened.id).was_open for _ in range(2)] == [True, False]
     assert failure(lambda: then.call("Get", key=Key(5, 0, "P"))) == (StatusCode.INVALID_ARGUMENT, refused_as("SNAPSHOT_TOO_OLD"))
+
+
+def test_a_released_snapshot_is_not_open_in_a_group_that_has_given_its_keys_away(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        [key] = stored(client, 1, count=1)
+        snapshot, home = client.open_snapshot(key, key + b"\0"), cluster.json("locate", key)["group"]
+        cluster.move_leaf(key, 1 + home % cluster.json("status")["groups"])
+        assert client.at(snapshot).get(key) == b"old"
+        assert [client.release_snapshot(snapshot), client.keep_snapshot(snapshot.id, 60), client.release_snapshot(snapshot.id)] == [True, False, False]

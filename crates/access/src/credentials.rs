@@ -325,7 +325,12 @@ impl Edition {
 fn provider() -> CryptoProvider {
     // The library takes P-384 whenever it is listed, and that alone costs more than the rest of a handshake.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    CryptoProvider { kx_groups, ..ring::default_provider() }
+    // Processors have instructions for SHA-256, and few for the SHA-384 that goes with AES-256. That is a tenth of a handshake.
+    let mut provider = CryptoProvider { kx_groups, ..ring::default_provider() };
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    provider
 }
 
 /// Finds out now what the other side of every connection would.

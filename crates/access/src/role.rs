@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::audit::Announcement;
+use rightlink_core::roster::SiteChange;
 use rightlink_core::{Depots, codec, id_depot};
 use rightlink_wire::{Access, Condition, Conditional, Keys, Op, RESERVED_START, Scope, Write};
 
@@ -129,10 +130,18 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
+            (_, Op::Write { write: Write::Mirror(_), .. }) => Err("may not write to a standby"),
+            (_, Op::Admin(request)) if matches!(codec::decode(request), Ok(AdminRequest::Site)) => Ok(()),
+
             (Role::Reader | Role::Backup, Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::NoteBackup(_) | AdminRequest::PlaceHold { .. }) => {
                     require(*self == Role::Backup, "may not report a backup, which takes the role `backup`")
                 }
+                // A backup is the first to learn that a standby has taken over.
+                Ok(AdminRequest::ChangeSite(_, change)) => require(
+                    *self == Role::Backup && matches!(*change, SiteChange::Retire { .. } | SiteChange::Saved),
+                    "may not change the site's role",
+                ),
                 Ok(AdminRequest::Announce {
                     act: Announcement::Restore { .. } | Announcement::Restored { .. },
                     ..
@@ -159,6 +168,9 @@ impl Role {
                         .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
                     "may not use a range that leaves its depots",
                 ),
+                Ok(AdminRequest::PlaceEdges(loaded)) => loaded
+                    .iter()
+                    .try_for_each(|depot| self.permits(&Op::Get { key: depot.last_key.clone().into() })),
                 Ok(AdminRequest::PlaceHold { .. }) => {
                     require(depots.is_none(), "may not hold back other depots' expiry")
                 }

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Requests and replies have the sizes of the standard workload's. The server prints what each costs it.
-//! `tools/floors` runs both sides.
+//! `tools/measure/floors` runs both sides.
 
 use std::error::Error;
 use std::io;

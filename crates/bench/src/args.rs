@@ -92,6 +92,12 @@ pub struct Traffic {
     /// Of the reads, those that ask for a key of any age, not one of the last second
     #[arg(long, value_name = "SHARE", default_value_t = 0.1, value_parser = share)]
     pub old_reads: f64,
+    /// Of the lookups, those that ask for the key's parcel, as `where` does. The parcel index must be on
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share, conflicts_with = "table_name")]
+    pub by_parcel: f64,
+    /// Those lookups accept an answer that lacks the scans of so long before them
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration, requires = "by_parcel")]
+    pub max_staleness: Duration,
     /// Of the scans, those that read 2,000 rows, not 20
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
     pub long_scans: f64,

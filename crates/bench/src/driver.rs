@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use rightlink_client::LoadedDepots;
 use rightlink_protocol::client::Room;
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Explanation, Op, Outcome, Reason};
@@ -15,6 +16,11 @@ pub trait Driver: Send {
     /// Tells the store that these keys are about to be loaded, if it has any use for that. If so, this
     /// completes like an operation.
     fn scatter(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _keys: Fences) -> bool {
+        false
+    }
+
+    /// Tells the store that a load of these depots has ended, in the same way.
+    fn place_edges(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _loaded: LoadedDepots) -> bool {
         false
     }
 

@@ -14,7 +14,7 @@ use rightlink_tree::{GroupId, Point};
 use slab::Slab;
 
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
-use crate::tally::{Sample, Tally, WINDOW, keep_example};
+use crate::tally::{Sample, Tally, keep_example};
 use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Task, Workload};
 
 /// After sending this many requests, look for answers before sending more.
@@ -367,7 +367,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         self.tally.record(&Sample {
             kind,
             at_busiest_depot: self.seats[seat].scanner.is_at_busiest_depot(),
-            window: (due_by.as_secs() / WINDOW.as_secs()) as usize,
+            due: due_by,
             ended: now,
             latency: if failed { self.pace.timeout.max(now - due) } else { now - due },
             failed,

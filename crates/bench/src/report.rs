@@ -32,6 +32,9 @@ pub struct Report {
     pub refusals: Refusals,
     pub errors_by_cause: BTreeMap<Cause, u64>,
     pub busiest_depot: Breakdown,
+    /// The first two seconds, and all the others.
+    pub opening: Figures,
+    pub after_opening: Figures,
     pub windows: Vec<Window>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub timeline: Vec<Moment>,
@@ -138,6 +141,8 @@ impl Report {
             },
             errors_by_cause: tally.errors_by_cause,
             busiest_depot: Breakdown::of(&tally.busiest_depot),
+            opening: Breakdown::of(&tally.opening).worst,
+            after_opening: Breakdown::of(&total.without(&tally.opening)).worst,
             windows: windows
                 .map(|(index, window)| Window {
                     start_s: index * WINDOW.as_secs(),

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
-use crate::driver::{Driver, Failed};
+use crate::driver::{Driver, Failed, Ticket};
 use crate::greet::{greet, warm_up};
 use crate::open_loop::{OpenLoop, Pace, Seat};
 use crate::report::Preloaded;
@@ -94,7 +94,21 @@ fn preload<D: Driver>(
     if let Some(cause) = sweep(connect, workload, &inserts, threads, tally)? {
         return Err(BenchError::Preload { loaded: inserts.records(), cause });
     }
+    // The request names the depots of all shards. A machine serves one at a time, and the plans of two would undo each other.
+    if args.large.shard.index == 0 {
+        place_edges(connect(Share { clients: 1, threads: 1 })?, workload);
+    }
     Ok(Preloaded { records: inserts.records(), seconds: began.elapsed().as_secs_f64() })
+}
+
+/// Ends a preload as `import` and `restore` end, and with as little regard for a failure.
+fn place_edges(mut driver: impl Driver, workload: &Workload) {
+    let mut ended = Vec::new();
+    if driver.place_edges(Instant::now(), 0, Ticket(0), workload.loaded_depots()) {
+        while ended.is_empty() {
+            driver.wait(Instant::now() + Duration::from_secs(1), &mut ended);
+        }
+    }
 }
 
 fn read_back<D: Driver>(

@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 use rightlink_wire::Outcome;
 use slab::Slab;
 
-use crate::driver::{Completion, Driver, Failed, Ticket};
+use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
 use crate::tally::Tally;
 use crate::workload::{Progress, Stretch, Task, Workload};
 
 pub const CLIENTS_PER_THREAD: usize = 4;
 /// A request that fails is sent again, but only so often, and after a pause.
-const MAX_ATTEMPTS: u32 = 20;
+const MAX_FAILURES: u32 = 20;
+/// A sweep overloads the store by design, so those refusals are counted apart. So many take ten minutes.
+const MAX_OVERLOADS: u32 = 1200;
 const PAUSE: Duration = Duration::from_millis(500);
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -56,7 +58,24 @@ struct Request {
     client: usize,
     /// `None` for the scattering of a stretch.
     task: Option<Task>,
-    attempts: u32,
+    setbacks: Setbacks,
+}
+
+#[derive(Default)]
+struct Setbacks {
+    failures: u32,
+    overloads: u32,
+}
+
+impl Setbacks {
+    /// Counts a failed attempt, and returns whether to make another.
+    fn allow_retry_after(&mut self, cause: Cause) -> bool {
+        match cause {
+            Cause::Overloaded | Cause::Shed => self.overloads += 1,
+            _ => self.failures += 1,
+        }
+        self.failures < MAX_FAILURES && self.overloads < MAX_OVERLOADS
+    }
 }
 
 impl<'a> Sweep<'a> {
@@ -129,7 +148,8 @@ impl<D: Driver> Shift<'_, '_, D> {
             let lane = &mut self.lanes[client];
             if let Some(task) = lane.stretch.as_mut().and_then(|stretch| stretch.tasks.next()) {
                 lane.under_way += 1;
-                let ticket = Ticket(self.requests.insert(Request { client, task: Some(task), attempts: 1 }));
+                let request = Request { client, task: Some(task), setbacks: Setbacks::default() };
+                let ticket = Ticket(self.requests.insert(request));
                 self.send(now, ticket);
                 continue;
             }
@@ -138,7 +158,7 @@ impl<D: Driver> Shift<'_, '_, D> {
             if let Some(keys) = stretch.to_scatter.take()
                 && self.driver.scatter(now, client, Ticket(self.requests.vacant_key()), keys)
             {
-                self.requests.insert(Request { client, task: None, attempts: 1 });
+                self.requests.insert(Request { client, task: None, setbacks: Setbacks::default() });
                 lane.awaits_scatter = true;
             }
         }
@@ -162,12 +182,11 @@ impl<D: Driver> Shift<'_, '_, D> {
         };
         let outcome = match result {
             Ok(outcome) => outcome,
-            Err(failure) if request.attempts >= MAX_ATTEMPTS => return Err(failure),
-            Err(_) => {
-                request.attempts += 1;
+            Err(failure) if request.setbacks.allow_retry_after(failure.cause()) => {
                 self.retries.push_back((Instant::now() + PAUSE, ticket));
                 return Ok(0);
             }
+            Err(failure) => return Err(failure),
         };
         match task.check.judge(self.sweep.workload, &outcome) {
             Ok(Progress::Continue(op)) => {
@@ -185,4 +204,15 @@ impl<D: Driver> Shift<'_, '_, D> {
         }
         Ok(if let Outcome::Page(page) = outcome { page.rows.len() as u64 } else { 1 })
     }
+}
+
+#[test]
+fn a_request_outlasts_minutes_of_overload_but_not_of_other_failures() {
+    let mut setbacks = Setbacks::default();
+    let retries = |setbacks: &mut Setbacks, cause| (0..).find(|_| !setbacks.allow_retry_after(cause));
+    for cause in [Cause::Overloaded, Cause::Shed].repeat(300) {
+        assert!(setbacks.allow_retry_after(cause));
+    }
+    assert_eq!(retries(&mut setbacks, Cause::Unavailable), Some(MAX_FAILURES - 1));
+    assert_eq!(retries(&mut Setbacks::default(), Cause::Overloaded), Some(MAX_OVERLOADS - 1));
 }

@@ -10,6 +10,8 @@ use crate::driver::Cause;
 use crate::workload::Kind;
 
 pub const WINDOW: Duration = Duration::from_secs(10);
+/// A sudden load is judged by its first seconds apart.
+pub const OPENING: Duration = Duration::from_secs(2);
 pub const TICK: Duration = Duration::from_millis(100);
 const MAX_EXAMPLES: usize = 5;
 
@@ -17,6 +19,9 @@ const MAX_EXAMPLES: usize = 5;
 pub struct Tally {
     /// By when the operations were due.
     pub windows: Vec<ByKind>,
+    /// Those that were due within the [`OPENING`].
+    #[serde(default)]
+    pub opening: ByKind,
     pub busiest_depot: ByKind,
     /// By when they ended.
     pub ticks: Vec<Tick>,
@@ -82,7 +87,7 @@ pub struct Tick {
 pub struct Sample {
     pub kind: Kind,
     pub at_busiest_depot: bool,
-    pub window: usize,
+    pub due: Duration,
     pub ended: Duration,
     pub latency: Duration,
     pub failed: bool,
@@ -90,7 +95,10 @@ pub struct Sample {
 
 impl Tally {
     pub fn record(&mut self, sample: &Sample) {
-        grown(&mut self.windows, sample.window).record(sample);
+        grown(&mut self.windows, (sample.due.as_secs() / WINDOW.as_secs()) as usize).record(sample);
+        if sample.due < OPENING {
+            self.opening.record(sample);
+        }
         if sample.at_busiest_depot {
             self.busiest_depot.record(sample);
         }
@@ -135,6 +143,7 @@ impl Tally {
         for (&cause, count) in &other.errors_by_cause {
             *self.errors_by_cause.entry(cause).or_default() += count;
         }
+        self.opening.add(&other.opening);
         self.busiest_depot.add(&other.busiest_depot);
         self.hops.add(&other.hops);
         self.lag_micros.add(&other.lag_micros);
@@ -182,6 +191,15 @@ impl ByKind {
 
     pub fn add(&mut self, other: &ByKind) {
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| ours.add(theirs));
+    }
+
+    /// Returns these operations without a `part` of them.
+    pub fn without(mut self, part: &ByKind) -> ByKind {
+        for (ours, theirs) in self.0.iter_mut().zip(&part.0) {
+            ours.micros.0.subtract(&theirs.micros.0).expect("it is a part of these");
+            ours.errors -= theirs.errors;
+        }
+        self
     }
 }
 

@@ -16,6 +16,7 @@ mod indirect;
 mod lag;
 mod nodes;
 pub mod path;
+mod site;
 mod unnamed;
 pub mod words;
 

@@ -43,7 +43,9 @@ impl Census {
 pub fn merge<'a>(shards: impl IntoIterator<Item = &'a MachineStatus>) -> MachineStatus {
     let mut shards = shards.into_iter();
     let mut node = shards.next().expect("a node has a shard").clone();
+    let mut utilization = (usize::from(node.ext.utilization_percent), 1);
     for shard in shards {
+        utilization = (utilization.0 + usize::from(shard.ext.utilization_percent), utilization.1 + 1);
         node.replicas.extend(shard.replicas.iter().cloned());
         node.unsalvaged.extend(&shard.unsalvaged);
         node.cache_bytes += shard.cache_bytes;
@@ -70,6 +72,7 @@ pub fn merge<'a>(shards: impl IntoIterator<Item = &'a MachineStatus>) -> Machine
         alarms.rolled_back.extend(&shard.ext.alarms.rolled_back);
         alarms.missed_recovery = alarms.missed_recovery.or(shard.ext.alarms.missed_recovery);
     }
+    node.ext.utilization_percent = (utilization.0 / utilization.1) as u8;
     node
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
-use rightlink_client::{Client, Error, FailureKind, Scan, ScanRange};
+use rightlink_client::{Client, Error, FailureKind, LoadedDepots, Scan, ScanRange};
 use rightlink_tree::{Fences, Key, RowsBuilder};
 use rightlink_wire::Fill;
 
@@ -25,6 +25,9 @@ const FIRST_WINDOW_BYTES: usize = 16 << 10;
 const PROMPT: Duration = Duration::from_secs(1);
 /// They all go into one leaf, which grows until its split has been committed.
 const BATCHES_AT_ONCE: usize = 16;
+
+/// A machine takes up to two seconds to place edges, and may first have to finish with another load's.
+const PLACING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A key and its value.
 pub type Record<'a> = (&'a [u8], &'a [u8]);
@@ -69,6 +72,11 @@ pub async fn scatter(client: &Client, range: &Fences, records: &[Record<'_>]) {
     if records.iter().map(size).sum::<usize>() >= WORTH_SCATTERING_BYTES {
         let _ = client.scatter(&range.low, range.high.key().map(|high| &high[..])).await;
     }
+}
+
+/// Has the right edges of a finished load's depots spread over the machines. If that fails, they move once they are busy.
+pub async fn place_edges(client: &Client, depots: LoadedDepots) {
+    let _ = client.with_timeout(PLACING_TIMEOUT).place_edges(depots).await;
 }
 
 /// Divides ascending records into the batches that [`fill_all`] sends. A record that is alone in its batch is left out.

@@ -24,9 +24,11 @@ mod record;
 mod runtime;
 mod selection;
 mod settings;
+mod site;
 mod spreadsheet;
 mod target;
 mod time_unit;
+mod vigil;
 mod wait;
 mod wall_clock;
 
@@ -81,7 +83,7 @@ fn run() -> failure::Result {
     let Cli { command, mut target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     target.take_ids_of_machines(&program(), &matches);
     files::make_room();
-    if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_)) {
+    if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_) | Command::Sidecar) {
         ending::catch_signals();
     }
     if matches!(

@@ -5,7 +5,9 @@ use std::os::unix::ffi::OsStringExt;
 
 use bytes::Bytes;
 use rightlink_client::{ScanKey, Table};
+use rightlink_protocol::roster::Catalogue;
 use rightlink_tree::Fences;
+use rightlink_wire::{TABLE_PREFIX_BYTES, TableId};
 
 use crate::failure::{Exit, Result};
 use crate::target::Target;
@@ -54,6 +56,10 @@ pub struct InTable {
 }
 
 impl InTable {
+    pub fn name(&self) -> Option<&str> {
+        self.table.as_deref()
+    }
+
     /// Has the command's clients be for the table, and returns the notation for its keys.
     pub async fn enter(&self, target: &Target, notation: Notation) -> Result<Notation> {
         if let Some(name) = &self.table {
@@ -61,6 +67,13 @@ impl InTable {
         }
         Ok(Notation { form: KeyForm::of(target.table()), ..notation })
     }
+}
+
+/// Returns a key of the tree as a person knows it, with the name of its table if that is one of these.
+pub fn show_stored_key(key: &[u8], tables: Option<&Catalogue>) -> String {
+    let Some(table) = TableId::of(key).and_then(|id| tables?.get(id)) else { return ScanKey::show_key(key) };
+    let notation = Notation { hex: false, form: KeyForm::of(Some(&table.into())) };
+    format!("{} of the table `{}`", notation.show_key(&key[TABLE_PREFIX_BYTES..]), table.name)
 }
 
 impl Notation {

@@ -54,12 +54,21 @@ impl Progress {
             return;
         }
         let Progress { doing, bar, .. } = self;
+        crate::vigil::note_progress();
+        // The number of steps may be an estimate, and the job is not done while it advances.
+        let steps = bar.length().map_or(steps, |all| steps.min(all * 99 / 100));
         bar.set_position(steps);
         bar.set_message(count(records, "record"));
         if bar.is_hidden() && frame / FRAMES_A_LINE > shown / FRAMES_A_LINE {
-            note(match bar.length().map(|all| 100 * steps / all.max(1)) {
-                Some(percent) => {
-                    format!("{doing}: {percent}%, {}, {} left", bar.message(), HumanDuration(bar.eta()))
+            note(match bar.length().filter(|_| steps > 0) {
+                Some(all) => {
+                    let left = self.began.elapsed().mul_f64((all - steps) as f64 / steps as f64);
+                    format!(
+                        "{doing}: {}%, {}, {} left",
+                        100 * steps / all,
+                        bar.message(),
+                        HumanDuration(left)
+                    )
                 }
                 None => format!("{doing}: {}", bar.message()),
             });

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet, diagnosis};
+use rightlink_protocol::Format;
+use rightlink_protocol::admin::MachineStatus;
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -72,7 +74,12 @@ fn is_serving(census: &Census, expected: &[Address]) -> bool {
 }
 
 fn is_caught_up(census: &Census) -> bool {
-    census.groups().iter().all(|group| {
-        group.sound_members() >= group.members.iter().filter(|&&member| census.is_up(member)).count()
-    })
+    // A machine can stand in for another only once the roster has its capacity.
+    let is_measured = |status: &MachineStatus| {
+        census.roster.format() < Format::V10 || census.roster.machines[&status.machine].ext.capacity.is_some()
+    };
+    census.up().all(is_measured)
+        && census.groups().iter().all(|group| {
+            group.sound_members() >= group.members.iter().filter(|&&member| census.is_up(member)).count()
+        })
 }

@@ -6,7 +6,7 @@ use std::{env, io};
 use bytes::Bytes;
 use rightlink_client::{
     AtomicOutcome, AtomicStep, Bulk, Client, Condition, Credentials, Error, FailureKind, Options, Reason,
-    ScanKey, ScanRange, Selection,
+    ScanRange, Selection,
 };
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -25,12 +25,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let [call, key, value] = line.split(' ').collect::<Vec<_>>()[..] else {
             return Err(format!("`{line}` is not a call, a key and a value").into());
         };
-        match runtime.block_on(make(&client, call, ScanKey::parse_key(key)?, value.to_owned().into())) {
+        match runtime.block_on(make(&client, call, from_hex(key)?, value.to_owned().into())) {
             Ok(ending) => println!("{ending}"),
             Err(error) => println!("{} {}", name_of(&error), error.reason()),
         }
     }
     Ok(())
+}
+
+fn from_hex(digits: &str) -> Result<Bytes, std::num::ParseIntError> {
+    (0..digits.len()).step_by(2).map(|place| u8::from_str_radix(&digits[place..place + 2], 16)).collect()
 }
 
 async fn make(client: &Client, call: &str, key: Bytes, value: Bytes) -> Result<String, Error> {

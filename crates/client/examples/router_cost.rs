@@ -21,8 +21,13 @@ fn main() {
 /// Each step answers the oldest request, and its client submits another.
 fn run(clients: usize, depth: usize) -> Duration {
     let machine = Address::from("machine:1");
-    let route =
-        Route { fences: Fences::all(), group: GroupId(1), leader: machine.clone(), replicas: Vec::new() };
+    let route = Route {
+        neighbours: Vec::new(),
+        fences: Fences::all(),
+        group: GroupId(1),
+        leader: machine.clone(),
+        replicas: Vec::new(),
+    };
     let mut routers: Vec<_> =
         (0..clients).map(|n| Router::new(n as u64, std::slice::from_ref(&machine))).collect();
     let write = Write::Put { key: Bytes::from(vec![1; 30]), value: Bytes::from(vec![2; 100]) };

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
-use rightlink_core::admin::{AdminReply, AdminRequest, recovery};
-use rightlink_core::client::{Lane, Router};
+use rightlink_core::admin::{AdminReply, AdminRequest, LoadedDepots, recovery};
+use rightlink_core::client::Lane;
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Nonce, Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
@@ -18,7 +18,7 @@ use crate::driver::{Answer, Call, Caller, Driver};
 use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
 use crate::{
-    AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
+    AdminConnection, Binding, ClusterAddress, Error, Filter, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
 };
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
@@ -103,18 +103,11 @@ impl Client {
         let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
         if let Some(id) = address.id {
             address = address.with_id(binding.cluster()).map_err(Error::invalid)?;
-            binding = Binding::to(id);
+            binding = if address.standby.is_some() { Binding::to_site(id) } else { Binding::to(id) };
         }
-        let seed = getrandom::u64().expect("the operating system has a source of randomness");
-        let mut secret = [0; 16];
-        getrandom::fill(&mut secret).expect("the operating system has a source of randomness");
         let timeout = timeout.min(MAX_TIMEOUT);
-        let router = Router::new(seed, &address.hosts)
-            .with_secret(secret)
-            .with_attempt_life(timeout)
-            .sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
-        let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
+        let driver = Driver::new(&address, timeout, inbox, binding.clone(), tls.clone());
         let has_dropped_writes = driver.has_dropped_writes.clone();
         let driver = tokio::spawn(driver.run()).abort_handle();
         let lane = new_lane(max_in_flight);
@@ -272,18 +265,19 @@ impl Client {
 
     /// One page, which may be short or empty and still have a cursor. [`Client::scan`] follows the cursors.
     pub async fn scan_page(&self, scan: Scan) -> Result<Page, Error> {
-        Ok(self.scan_page_presenting(scan, Seen::default()).await?.0)
+        Ok(self.scan_page_presenting(scan, &Filter::default(), Seen::default()).await?.0)
     }
 
     pub(crate) async fn scan_page_presenting(
         &self,
         scan: Scan,
+        filter: &Filter,
         seen: Seen,
     ) -> Result<(Page, Option<Receipt>), Error> {
         if scan.is_empty() {
             return Ok(Default::default());
         }
-        match self.call_presenting(Op::Scan(scan), seen).await? {
+        match self.call_presenting(filter.apply_to(scan), seen).await? {
             Answer { outcome: Outcome::Page(page), receipt, .. } => Ok((page, receipt)),
             _ => Err(mismatch(false)),
         }
@@ -300,6 +294,12 @@ impl Client {
             Answer { outcome: Outcome::Located { path }, route: Some(route), .. } => {
                 Ok(Location { path, route: *route })
             }
+            // A machine leaves out the nodes that have none of the caller's keys.
+            Answer { outcome: Outcome::Located { path }, route: None, .. }
+                if path.last().is_none_or(|fact| fact.level != rightlink_tree::Level::LEAF) =>
+            {
+                Err(Error::Invalid { reason: "the key is outside this certificate's rights, so its place is not shown".into() })
+            }
             Answer { outcome: Outcome::Located { .. }, route: None, .. } => Err(Error::Invalid {
                 reason: "a proxy does not say which machines hold a key, so ask a machine (`rightlink status` lists them)".into(),
             }),
@@ -312,6 +312,19 @@ impl Client {
     /// It changes no record, so a load can go on if it fails.
     pub async fn scatter(&self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
         self.call(Op::from(&AdminRequest::Scatter(self.space.in_tree(Fences::new(from, to))))).await.map(drop)
+    }
+
+    /// Says that a bulk load has ended, so that the right edges of its depots are spread over the machines before scanners use
+    /// them. It takes up to two seconds and changes no record, so its failure does not spoil the load.
+    pub async fn place_edges(&self, loaded: LoadedDepots) -> Result<(), Error> {
+        let mut depots = loaded.into_largest();
+        if depots.is_empty() {
+            return Ok(());
+        }
+        for depot in &mut depots {
+            depot.last_key = self.space.in_tree(Fences::new(&depot.last_key, None)).low;
+        }
+        self.call(Op::from(&AdminRequest::PlaceEdges(depots))).await.map(drop)
     }
 
     /// Puts an act into the audit trail that no machine could tell by itself. It exists for `rightlink restore` and `cert`.
@@ -435,6 +448,7 @@ impl Client {
             change,
             earlier_gaps: Duration::ZERO,
             space: self.space.clone(),
+            again: None,
         };
         let is_sent = !is_halted
             && misuse.is_none()

@@ -6,13 +6,14 @@ use rightlink_core::Depots;
 use rightlink_core::client::read_ahead::Crossings;
 use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::{
-    Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_bound, depot_from, start_of_text,
+    Op, Outcome, PREFIX_BYTES, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, depot_bound,
+    depot_from, parcel_of, start_of_text,
 };
 use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
 use crate::read_ahead::Ahead;
-use crate::{Client, Error, ScanError, ScanKey, ScanRange};
+use crate::{Client, Error, Filter, ScanError, ScanKey, ScanRange};
 
 /// In a longer run of depots, those that have records are looked for. In a shorter one, each is simply read.
 const MOST_DEPOTS_UNSOUGHT: u32 = 1024;
@@ -41,6 +42,15 @@ impl Selection {
         Selection { keys: Fences::new(from, to), ..Selection::default() }
     }
 
+    /// Narrows it to a list of depots such as `3,17,40-49`, if one is given. An empty list selects nothing.
+    pub fn of_depots(self, list: Option<&str>) -> Result<Selection, Error> {
+        match list {
+            None => Ok(self),
+            Some("") => Ok(Selection { keys: Fences::new(&[], Some(&[])), depots: "0".parse().ok(), ..self }),
+            Some(list) => Ok(Selection { depots: Some(list.parse().map_err(Error::invalid)?), ..self }),
+        }
+    }
+
     /// Returns ranges that hold the selection, in order. Reading it takes the right to scan these.
     pub fn ranges(&self) -> Vec<Fences> {
         if self.times_at(0).is_empty() {
@@ -50,6 +60,31 @@ impl Selection {
             return self.keys.intersect(&Fences::all()).into_iter().collect();
         };
         depots.ranges().filter_map(|keys| keys.intersect(&self.keys)).collect()
+    }
+
+    /// Whether an export would give a record of this key.
+    pub fn contains(&self, key: &[u8]) -> bool {
+        let is_text = || {
+            start_of_text(depot_from(key)).is_some_and(|start| start[..] <= *key) && parcel_of(key).is_none()
+        };
+        let (depot, micros) = depot_and_time(key);
+        // The bounds are built only for a key that is too short to have a time.
+        let is_in_time = || match key.len() {
+            PREFIX_BYTES.. => self.since <= Some(micros) && self.until.is_none_or(|until| micros < until),
+            _ => self.times_at(depot).contains(key),
+        };
+        self.keys.contains(key)
+            && self.depots.as_ref().is_none_or(|depots| depots.run_around_bound(key).is_some())
+            && (!self.is_timed() || is_in_time() && !is_text())
+    }
+
+    /// Returns false only if it has none of these keys.
+    pub fn may_have_keys_in(&self, keys: &Fences) -> bool {
+        self.ranges().iter().filter_map(|range| range.intersect(keys)).any(|keys| {
+            let (first, last) =
+                (depot_from(&keys.low), keys.high.key().map_or(u32::MAX, |high| depot_from(high)));
+            !self.is_timed() || (first..=last).any(|depot| self.times_at(depot).overlaps(&keys))
+        })
     }
 
     /// Whether it selects by time, and so leaves out text.
@@ -76,6 +111,7 @@ pub(crate) struct Piece {
     pub client: Client,
     pub keys: Fences,
     pub seen: Seen,
+    pub filter: Filter,
     /// Text may lie among the scans here, and is not selected.
     pub has_stray_text: bool,
     /// If there are any, these pages have been read ahead, and cover the keys.
@@ -87,6 +123,7 @@ pub(crate) struct SideBySide<T> {
     client: Client,
     selection: Selection,
     pub seen: Seen,
+    filter: Filter,
     piece_bytes: u32,
     /// Returns the first request of a piece.
     read: Box<dyn Fn(&Fences) -> Op + Send + Sync>,
@@ -117,6 +154,7 @@ impl<T: Send + 'static> SideBySide<T> {
             client: client.clone(),
             selection,
             seen,
+            filter: Filter::default(),
             piece_bytes,
             read: Box::new(read),
             ahead_bytes: AHEAD_BYTES,
@@ -128,6 +166,12 @@ impl<T: Send + 'static> SideBySide<T> {
             tasks,
             failure,
         }
+    }
+
+    /// Has the pieces, of about so many bytes before the filter, read as filtered scans.
+    pub fn filter(&mut self, filter: Filter, piece_bytes: u32) {
+        (self.filter, self.piece_bytes) = (filter.clone(), piece_bytes);
+        self.read = Box::new(move |keys| filter.apply_to(Scan::of(keys)));
     }
 
     /// Returns the next piece with the result of `read` for it, and keeps up to `width` under way.
@@ -167,7 +211,14 @@ impl<T: Send + 'static> SideBySide<T> {
     fn piece(&self, keys: &Fences) -> Piece {
         let has_stray_text = self.start_of_stray_text(keys).is_some_and(|start| start[..] <= keys.low[..]);
         let (client, seen) = (self.client.clone(), self.seen.clone());
-        Piece { client, keys: keys.clone(), seen, has_stray_text, pages: Vec::new() }
+        Piece {
+            client,
+            keys: keys.clone(),
+            seen,
+            filter: self.filter.clone(),
+            has_stray_text,
+            pages: Vec::new(),
+        }
     }
 
     /// Returns the bound from which a selection by time may meet text in the depot of these keys. No piece crosses it.
@@ -240,7 +291,8 @@ impl<T: Send + 'static> SideBySide<T> {
         if last - depot > MOST_DEPOTS_UNSOUGHT && self.selection.times_at(depot).intersect(&range).is_some() {
             let sought = rest_from(&self.selection.times_at(depot).low).expect("the range has later depots");
             let scan = Scan { max_rows: 1, ..Scan::of(&sought) };
-            let (page, _) = self.client.scan_page_presenting(scan, self.seen.clone()).await?;
+            let (page, _) =
+                self.client.scan_page_presenting(scan, &Filter::default(), self.seen.clone()).await?;
             let next_key = page.rows.iter().next().map(|(key, _)| key).or(page.cursor.as_deref());
             let Some(next_key) = next_key else {
                 self.ranges.pop_front();

@@ -45,7 +45,8 @@ impl ReadsAt {
         {
             Ok(op)
         } else {
-            Err(Error::invalid(format!("{} cannot be made at a snapshot", declaration.name)))
+            let name = if matches!(op, Op::Write { .. }) { "a write" } else { declaration.name };
+            Err(Error::invalid(format!("{name} cannot be made at a snapshot")))
         }
     }
 }

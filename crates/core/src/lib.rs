@@ -1,7 +1,7 @@
 //! The lowest layers of Rightlink's protocol, which machines, clients and operators' tools all need. Like the layers above them,
 //! they have no sockets, files, clock, threads or ambient randomness. They hold neither Raft nor a replica's code.
 //!
-//! Each module imports only from its own row and the rows before it, which `tools/layers` checks.
+//! Each module imports only from its own row and the rows before it, which `tools/lint/layers` checks.
 //!
 //! | Layer | Holds |
 //! |---|---|
@@ -25,8 +25,9 @@ pub use self::base::format::{Format, Unserved};
 pub use self::base::ids::{ClientId, ClusterId, Index, MachineId, PartyId, Start, Term, proxy_id};
 pub use self::base::limits::{Limits, MODEST_REQUESTS};
 pub use self::base::moment::{Moment, Moments};
+pub use self::base::overload::fair_queue::FairQueue;
 pub use self::base::overload::request_queue::RequestQueue;
-pub use self::base::overload::value_budget::{VALUE_BUDGET_BYTES, largest_share};
+pub use self::base::overload::value_budget::{VALUE_BUDGET_BYTES, large_value_bytes, largest_share};
 pub use self::base::time::Time;
 pub use self::base::{codec, compat, planted};
 pub use self::roster::retention::{ClockReading, Retention};

@@ -33,6 +33,16 @@ pub const LOG_RESERVE_BYTES: u64 = 1 << 20;
 /// A disk keeps at least twice this much room for the store. The last of it is for checkpoints that free pages.
 pub const STORE_RESERVE_BYTES: u64 = 1 << 20;
 
+/// How many bytes of a disk a machine's pages and log take, and how many more they can before it counts as full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub used: u64,
+    pub headroom: u64,
+    /// How many must be freed for a full disk to have room.
+    pub shortfall: u64,
+    pub total: u64,
+}
+
 /// The number of a log batch. The first is 1, and there are no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogSeq(pub u64);

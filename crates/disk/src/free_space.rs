@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rightlink_protocol::storage::STORE_RESERVE_BYTES;
+use rightlink_protocol::storage::{DiskSpace, STORE_RESERVE_BYTES};
 
 use crate::ballast::Ballast;
 use crate::fs::{Capacity, FileSystem};
@@ -32,11 +32,14 @@ pub(crate) struct Room {
     waiting_writes: AtomicUsize,
     /// As of the last check, or `u64::MAX` before the first.
     free_bytes: AtomicU64,
+    total_bytes: AtomicU64,
     /// The free space below which the disk is full, as of the last check.
     reserve_bytes: AtomicU64,
     /// The size of the pages, and the length of the log's file.
     page_bytes: AtomicU64,
     log_bytes: AtomicU64,
+    /// What the index holds, in both its files.
+    entry_bytes: AtomicU64,
     /// Free space in the file of pages that the file system would not take back.
     kept_bytes: AtomicU64,
     is_set_aside_released: AtomicBool,
@@ -55,9 +58,11 @@ impl Room {
             full: Mutex::new(false),
             waiting_writes: AtomicUsize::new(0),
             free_bytes: AtomicU64::new(u64::MAX),
+            total_bytes: AtomicU64::new(0),
             reserve_bytes: AtomicU64::new(LARGEST_RESERVE_BYTES),
             page_bytes: AtomicU64::new(0),
             log_bytes: AtomicU64::new(0),
+            entry_bytes: AtomicU64::new(0),
             kept_bytes: AtomicU64::new(0),
             is_set_aside_released: AtomicBool::new(false),
         }
@@ -71,10 +76,15 @@ impl Room {
         Some(self.free_bytes.load(Ordering::Relaxed)).filter(|&bytes| bytes != u64::MAX)
     }
 
-    /// Returns how much more the disk can take before it counts as full.
-    pub fn headroom_bytes(&self) -> Option<u64> {
+    pub fn space(&self) -> Option<DiskSpace> {
         self.free_bytes()?;
-        Some(self.unreserved_bytes().saturating_sub(self.reserve_bytes.load(Ordering::Relaxed)))
+        let [pages, log, reserve, total] =
+            [&self.page_bytes, &self.log_bytes, &self.reserve_bytes, &self.total_bytes]
+                .map(|bytes| bytes.load(Ordering::Relaxed));
+        let (room, owed) =
+            (self.unreserved_bytes(), self.wanted_ballast_bytes().saturating_sub(self.ballast.held_bytes()));
+        let shortfall = (owed + reserve + reserve / 2).saturating_sub(room);
+        Some(DiskSpace { used: pages + log, headroom: room.saturating_sub(reserve), shortfall, total })
     }
 
     /// Whether a checkpoint of so many bytes would have to draw on the ballast, or one already has.
@@ -85,7 +95,7 @@ impl Room {
     /// Returns the room that the machine may plan to use. That leaves out what the index needs to record that pages are free.
     pub fn store_bytes(&self) -> u64 {
         let most = self.wanted_ballast_bytes().saturating_sub(2 * STORE_RESERVE_BYTES) / 2;
-        let withheld = self.freeing_bytes().min(most) / MIB * MIB;
+        let withheld = self.freeing_bytes().min(most).max(self.tombstone_bytes()) / MIB * MIB;
         self.index_bytes().saturating_sub(withheld).saturating_add(self.kept_bytes.load(Ordering::Relaxed))
     }
 
@@ -106,6 +116,10 @@ impl Room {
         self.kept_bytes.store(kept_bytes, Ordering::Relaxed);
     }
 
+    pub fn note_index(&self, entry_bytes: u64) {
+        self.entry_bytes.store(entry_bytes, Ordering::Relaxed);
+    }
+
     /// Notes the length of the log's file, and returns whether that calls for more ballast.
     pub fn note_log(&self, log_bytes: u64) -> bool {
         self.log_bytes.swap(log_bytes, Ordering::Relaxed) / MIB < log_bytes / MIB
@@ -115,6 +129,7 @@ impl Room {
         let mut full = self.full.lock().unwrap();
         let low = self.fs.capacity(&self.dir).is_ok_and(|Capacity { total_bytes, free_bytes }| {
             self.free_bytes.store(free_bytes, Ordering::Relaxed);
+            self.total_bytes.store(total_bytes, Ordering::Relaxed);
             let reserve = (total_bytes / 8).min(LARGEST_RESERVE_BYTES);
             self.reserve_bytes.store(reserve, Ordering::Relaxed);
             // Only pages can use the space that their file keeps. The log and the index need some of their own.
@@ -157,7 +172,14 @@ impl Room {
     fn wanted_ballast_bytes(&self) -> u64 {
         let [log, reserve] =
             [&self.log_bytes, &self.reserve_bytes].map(|bytes| bytes.load(Ordering::Relaxed));
-        (2 * STORE_RESERVE_BYTES + (self.freeing_bytes() + log) / MIB * MIB).min(reserve / 2)
+        let usual = (2 * STORE_RESERVE_BYTES + (self.freeing_bytes() + log) / MIB * MIB).min(reserve / 2);
+        usual + self.tombstone_bytes() / MIB * MIB
+    }
+
+    /// Returns what the removal of every row may take beyond that. Long keys in small leaves make an index as large as the pages,
+    /// and a row has its key about twice.
+    fn tombstone_bytes(&self) -> u64 {
+        (self.entry_bytes.load(Ordering::Relaxed) / 2).saturating_sub(self.freeing_bytes())
     }
 
     /// Returns the room in the index that it may take to free every page.

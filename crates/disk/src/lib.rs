@@ -71,6 +71,8 @@ pub struct Options {
     /// Other small files that a restart depends on, and that do not change while the disk is open.
     /// Each comes with what it should hold, which the scrub restores if it is damaged.
     pub constant_files: Vec<(PathBuf, Vec<u8>)>,
+    /// The shards of a node share these.
+    pub commit_turns: Arc<log::CommitTurns>,
     /// Lets a test make the disk fail or hang.
     pub before_sync: Option<SyncHook>,
 }
@@ -82,6 +84,7 @@ impl Default for Options {
             mark_path: None,
             watermark_path: None,
             constant_files: Vec::new(),
+            commit_turns: Arc::default(),
             before_sync: None,
         }
     }
@@ -143,7 +146,7 @@ impl Disk {
             writers: Vec::new(),
             _lock: lock,
         };
-        disk.writers.push(context.spawn("log", move || log.run(&batches, watermark))?);
+        disk.writers.push(context.spawn("log", move || log.run(&batches, watermark, &options.commit_turns))?);
         disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files, wipe_log))?);
         Ok((disk, recovered))
     }
@@ -168,9 +171,9 @@ impl Disk {
         self.context.room.free_bytes()
     }
 
-    /// Returns how much more the disk could then take before it would count as full. Never blocks.
-    pub fn headroom_bytes(&self) -> Option<u64> {
-        self.context.room.headroom_bytes()
+    /// Returns how much of the disk was then in use, and how much more could be. Never blocks.
+    pub fn space(&self) -> Option<rightlink_protocol::storage::DiskSpace> {
+        self.context.room.space()
     }
 
     /// What the disk had found by its last commit. Never waits for the device.

@@ -30,6 +30,11 @@ pub fn draw_parcel_operation(generation: u64, value: Bytes, rng: &mut Rng) -> Op
 }
 
 impl History {
+    /// Says that a machine's clock may run so many times too slowly. A staleness is only as true as the clock that measured it.
+    pub fn allow_slow_clocks(&mut self, factor: f64) {
+        self.clock_slack = factor - 1.0;
+    }
+
     /// Each scan that was found is a lookup of its key. An answer that claims to be whole has also found every other key of
     /// that parcel absent, of those whose operations have ended. If it states a staleness, it may have done so that much earlier.
     /// Times must be in microseconds.
@@ -41,6 +46,7 @@ impl History {
             Some(_) => page.staleness,
         };
         if let Some(staleness) = staleness.filter(|_| page.cursor.is_none() && request.cursor.is_empty()) {
+            let staleness = staleness.mul_f64(1.0 + self.clock_slack);
             let timing =
                 Timing { invoked: timing.invoked.saturating_sub(staleness.as_micros() as u64), ..timing };
             let keys = self.key_ids().map(|id| self.key(id)).filter(|key| key.ends_with(&request.parcel));

@@ -49,6 +49,8 @@ pub struct History {
     pub(crate) losses: Vec<crate::loss::Loss>,
     pub(crate) atomics: crate::atomic::Atomics,
     pub(crate) snapshots: crate::snapshots::Views,
+    /// By what share a span may be longer than a machine's clock has measured it.
+    pub(crate) clock_slack: f64,
 }
 
 /// A key or a bound.
@@ -175,7 +177,13 @@ impl History {
             },
             (Op::Snapshots(_) | Op::AtSnapshot(_), None) => return,
             (
-                Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Sweep(_) | Op::Admin(_) | Op::Ping,
+                Op::Locate { .. }
+                | Op::Changes(_)
+                | Op::Summary(_)
+                | Op::Filtered(_)
+                | Op::Sweep(_)
+                | Op::Admin(_)
+                | Op::Ping,
                 _,
             )
             | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Where(_), None) => return,

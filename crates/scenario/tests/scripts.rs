@@ -13,7 +13,7 @@ use rightlink_sim::world::Detail;
 
 const SEEDS: u64 = 3;
 const IF_FIXED: &str =
-    "If the bug is fixed, make this an ordinary script, and correct the README's known issues.";
+    "If the bug is fixed, make this an ordinary script, and remove its row from docs/limits.md.";
 
 fn main() {
     let scripts = Script::all().expect("the scripts can be read").into_iter();

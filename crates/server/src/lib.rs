@@ -14,6 +14,7 @@
 //! Read `server` for how a machine starts, then `driver` for one turn of its loop. A `proxy` has the same listener
 //! and I/O threads, with connections to the cluster in place of the machine and its disk.
 
+mod cgroup;
 mod error;
 mod identity;
 mod meter;
@@ -24,6 +25,7 @@ mod runtime;
 mod server;
 mod status_log;
 
+pub use self::cgroup::largest_cache_mb;
 pub use self::error::{ServerError, is_wrong_path};
 pub use self::meter::Readings;
 pub use self::net::clients::IoThreads;

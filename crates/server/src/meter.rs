@@ -179,7 +179,7 @@ impl Window {
 }
 
 /// At the level `debug`, logs that a request has reached this stage, if it is one of the few whose stages are timed.
-/// `tools/measure --stages` reads these lines.
+/// `tools/measure/load --stages` reads these lines.
 #[inline]
 pub fn note_stage(stage: &'static str, client: ClientId, id: u64) {
     if tracing::level_enabled!(tracing::Level::DEBUG) {

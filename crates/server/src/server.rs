@@ -248,6 +248,7 @@ fn start_threads(
         dir: options.dir,
         shards: options.shards,
         memory: Memory::new(options.cache_mb.saturating_mul(1 << 20), options.take_memory_reading),
+        commit_turns: Arc::default(),
         cluster,
         format,
         naming,

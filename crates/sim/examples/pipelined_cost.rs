@@ -190,6 +190,7 @@ fn request(id: u64, op: Op) -> Request {
         id,
         group,
         any_replica: false,
+        wants_neighbours: false,
         caller: None,
         time_left,
         seen,

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::admin::Counters;
+use rightlink_protocol::admin::{Counters, LoadedDepot};
 use rightlink_wire::{Op, Scan, Write};
 
 use crate::Violation;
-use crate::world::{ClientKind, ClientNo, World};
+use crate::world::{ClientKind, ClientNo, Ended, World};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const DEPOTS: usize = 40;
@@ -36,6 +36,8 @@ pub struct Report {
     /// The operations that succeeded, for each second.
     pub goodput: f64,
     pub failed: usize,
+    /// The first of those.
+    pub failure: Option<Box<Ended>>,
     /// The mean number of requests and forwards of the operations that ended, leaving out those that were never sent.
     pub hops: f64,
     /// The latency of the operations that succeeded.
@@ -77,6 +79,15 @@ impl Load {
         self
     }
 
+    /// Returns what a bulk load of the records so far would say when it ended.
+    pub fn as_loaded(&self) -> Vec<LoadedDepot> {
+        let loaded = |(depot, &records): (usize, &u32)| LoadedDepot {
+            last_key: (self.key)(depot, records)[..].into(),
+            records: records.into(),
+        };
+        self.edges.iter().enumerate().map(loaded).collect()
+    }
+
     /// Offers `rate` operations a second for `span`. Those that are still in flight count in the next report.
     pub fn offer(&mut self, world: &mut World, rate: u32, span: Duration) -> Result<Report, Violation> {
         let (began, before) = (world.now(), counters(world));
@@ -103,6 +114,7 @@ impl Load {
         Ok(Report {
             goodput: latencies.len() as f64 / span.as_secs_f64(),
             failed: ended.len() - latencies.len(),
+            failure: ended.iter().find(|end| end.result.is_err()).cloned().map(Box::new),
             hops: ended.iter().map(|end| f64::from(end.hops)).sum::<f64>() / sent.max(1) as f64,
             p99: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(),
             slowest: latencies.last().copied().unwrap_or_default(),

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use rightlink_bench::{Driver, Ticket};
 use rightlink_history::{Contender, draw_parcel_operation};
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Scan, Write};
+use rightlink_wire::{Op, PREFIX_BYTES, Scan, Where, Write};
 use slab::Slab;
 
 pub const CLIENTS: usize = 16;
@@ -41,12 +41,22 @@ pub fn track_parcels(mut driver: impl Driver, seed: u64, duration: Duration) {
             let elapsed = due - start;
             if elapsed < duration && under_way.len() < CLIENTS {
                 let op = draw_parcel_operation(elapsed.as_secs(), value(seed, elapsed), &mut rng);
-                driver.submit(Instant::now(), rng.usize(..CLIENTS), Ticket(under_way.insert(())), op);
+                let parcel = match &op {
+                    Op::Write { write: Write::Put { key, .. }, .. } => Some(key.slice(PREFIX_BYTES..)),
+                    _ => None,
+                };
+                driver.submit(Instant::now(), rng.usize(..CLIENTS), Ticket(under_way.insert(parcel)), op);
             }
             due += TRACKING_GAP;
         }
         driver.wait(due, &mut completions);
-        completions.drain(..).for_each(|completion| under_way.remove(completion.ticket.0));
+        for completion in completions.drain(..) {
+            // A scan is likeliest to be missed at once, by a round that began before it was written.
+            if let Some(parcel) = under_way.remove(completion.ticket.0) {
+                let lookup = Op::Where(Box::new(Where { parcel, ..Where::default() }));
+                driver.submit(Instant::now(), rng.usize(..CLIENTS), Ticket(under_way.insert(None)), lookup);
+            }
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_bench::{Completion, Driver, Share, Ticket};
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Write};
+use rightlink_wire::{Op, Write, is_reserved};
 
 use crate::census::{self, Census, Group};
 use crate::cluster::Cluster;
@@ -177,10 +177,12 @@ impl Disaster<'_> {
     }
 }
 
-/// A read and a write for a few leaves of each group. No other client uses their keys.
+/// A read and a write for a few leaves of each group. No other client uses their keys. They are of the default table,
+/// since a leaf may begin in a table that has been dropped or is yet to be made, where a refusal is right.
 fn requests(groups: &[Leaves], rng: &mut Rng) -> Vec<Op> {
-    let key_in =
-        |leaf: &Fences| Some([&leaf.low[..], b"\0disaster"].concat()).filter(|key| leaf.contains(key));
+    let key_in = |leaf: &Fences| {
+        Some([&leaf.low[..], b"\0disaster"].concat()).filter(|key| leaf.contains(key) && !is_reserved(key))
+    };
     let keys =
         groups.iter().flat_map(|leaves| rng.choose_multiple(leaves.iter().filter_map(key_in), KEYS_A_GROUP));
     keys.map(Bytes::from)

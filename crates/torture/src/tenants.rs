@@ -64,6 +64,9 @@ impl Tenants {
         let kept = books.check_lasting(stopwatch)?;
         // Outages of the whole cluster delay expiry until the time is confirmed.
         books.commands.require(&format!("table set expiring --retention {RETENTION} --yes"))?;
+        // The faults may have left the table there or not. This drop must succeed.
+        _ = books.commands.require("table create fleeting --key bytes");
+        books.commands.require("table drop fleeting --yes")?;
         books.replace_fleeting();
         let all = books.lasting.with_all_tables();
         for table in books.fleeting.iter().chain([&books.expiring]).flat_map(Client::current_table) {

@@ -4,11 +4,11 @@ use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Deref;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use ref_cast::RefCast;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use triomphe::ThinArc;
 
 /// Enough for a scan's depot and time, and two bytes of its parcel.
 const INLINE_BYTES: usize = 14;
@@ -25,8 +25,8 @@ enum Stored {
         len: u8,
         bytes: [u8; INLINE_BYTES],
     },
-    /// The box keeps the length out of the pointer.
-    Shared(Arc<Box<[u8]>>),
+    /// The length lies with the bytes, so a comparison follows one pointer. All keys of tables are this long.
+    Shared(ThinArc<(), u8>),
 }
 
 impl Key {
@@ -40,7 +40,8 @@ impl Key {
         if key.len() < INLINE_BYTES {
             Key(Stored::Inline { len: key.len() as u8 + 1, bytes: first_bytes(key) })
         } else {
-            Key(Stored::Shared(Arc::new([key, &[0]].concat().into())))
+            let bytes = (0..key.len() + 1).map(|at| key.get(at).copied().unwrap_or(0));
+            Key(Stored::Shared(ThinArc::from_header_and_iter((), bytes)))
         }
     }
 
@@ -70,7 +71,7 @@ impl Key {
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
             Stored::Inline { .. } => 0,
-            Stored::Shared(bytes) => 4 * size_of::<usize>() + bytes.len().next_multiple_of(16),
+            Stored::Shared(bytes) => 2 * size_of::<usize>() + bytes.slice.len().next_multiple_of(16),
         }
     }
 }
@@ -87,7 +88,7 @@ impl From<&[u8]> for Key {
         if bytes.len() <= INLINE_BYTES {
             Key(Stored::Inline { len: bytes.len() as u8, bytes: first_bytes(bytes) })
         } else {
-            Key(Stored::Shared(Arc::new(bytes.into())))
+            Key(Stored::Shared(ThinArc::from_header_and_slice((), bytes)))
         }
     }
 }
@@ -104,7 +105,7 @@ impl Deref for Key {
     fn deref(&self) -> &[u8] {
         match &self.0 {
             Stored::Inline { len, bytes } => &bytes[..usize::from(*len)],
-            Stored::Shared(bytes) => bytes,
+            Stored::Shared(bytes) => &bytes.slice,
         }
     }
 }

@@ -46,6 +46,15 @@ impl Framing {
         Ok(frame::split(buffer, max_len + BYTES)?.map(open).transpose()?)
     }
 
+    /// Does as [`frame::peek`] for a frame that is sound and no longer than `max_len`. [`Framing::split`] says what is wrong with any other.
+    #[inline]
+    pub fn peek(self, input: &[u8], max_len: usize) -> Option<(&[u8], usize)> {
+        let (frame, len) = frame::peek(input)?;
+        let (checks, payload) = frame.split_at_checked(self.extra_bytes())?;
+        let is_sound = || !self.has_checksums || checks == checks_of(payload).as_flattened();
+        (payload.len() <= max_len && is_sound()).then_some((payload, len))
+    }
+
     pub fn extra_bytes(self) -> usize {
         if self.has_checksums { BYTES } else { 0 }
     }
@@ -111,6 +120,7 @@ fn no_flipped_bit_passes_and_none_leaves_the_reader_waiting() {
     let (framing, mut sent) = (Framing { has_checksums: true }, Vec::new());
     framing.write(&mut sent, |out| frame::write(out, |out| out.extend(b"dock 4")));
     assert_eq!(framing.split(&mut sent[..].into(), 6), Ok(Some("dock 4".into())));
+    assert_eq!([5, 6].map(|most| framing.peek(&sent, most)), [None, Some((&b"dock 4"[..], sent.len()))]);
     let pass = |bytes: &[u8]| {
         let mut passing = Passing::of(bytes).unwrap();
         bytes.chunks(5).for_each(|part| passing.pass(part));
@@ -121,6 +131,7 @@ fn no_flipped_bit_passes_and_none_leaves_the_reader_waiting() {
         let mut damaged = BytesMut::from(&sent[..]);
         damaged[bit / 8] ^= 1 << (bit % 8);
         assert!(bit < 8 * BYTES || pass(&damaged).is_err());
+        assert_eq!(framing.peek(&damaged, 6), None);
         assert_eq!(framing.split(&mut damaged, 6), Err(Damaged.into()));
     }
 }

@@ -29,6 +29,14 @@ pub fn split(buffer: &mut BytesMut, max_len: usize) -> Result<Option<Bytes>, Wir
     Ok(Some(buffer.split_to(len).freeze()))
 }
 
+/// Returns the first frame's payload and the length of that frame, if all of it has arrived.
+#[inline]
+pub fn peek(input: &[u8]) -> Option<(&[u8], usize)> {
+    let (&header, rest) = input.split_first_chunk::<HEADER_BYTES>()?;
+    let payload = rest.get(..u32::from_be_bytes(header) as usize)?;
+    Some((payload, HEADER_BYTES + payload.len()))
+}
+
 /// Appends a frame whose payload is whatever `payload` appends.
 #[inline]
 pub fn write(out: &mut Vec<u8>, payload: impl FnOnce(&mut Vec<u8>)) {

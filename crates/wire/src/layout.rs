@@ -157,7 +157,8 @@ pub fn scan_key(depot: u32, micros: u64, parcel: &[u8]) -> Vec<u8> {
 /// Whether the key lies beyond the default table.
 #[inline]
 pub fn is_reserved(key: &[u8]) -> bool {
-    key >= RESERVED_START
+    // No other key of that length sorts after it.
+    key.starts_with(RESERVED_START)
 }
 
 /// Returns all the keys that are not reserved.

@@ -33,10 +33,10 @@ pub use layout::*;
 pub use op::*;
 pub use reason::{Explanation, Reason};
 pub use receipt::{Receipt, Seen};
-pub use request::{Address, Request, SessionId, Stamp, WriteId};
+pub use request::{Address, Request, SessionId, WriteId};
 pub use response::{Failure, FailureKind, Response, Route};
 pub use rightlink_tree::Revision;
-pub use validity::{Reading, Run, Validity};
+pub use validity::{Reading, Run, Stamp, Validity};
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 
 /// The types generated from the schema.

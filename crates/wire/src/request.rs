@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Caller, Op, Scope, Seen, Validity};
+use crate::{Caller, Op, Scope, Seen, Stamp, Validity};
 
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
@@ -20,6 +20,8 @@ pub struct Request {
     pub group: Option<GroupId>,
     /// A follower of that group may serve this lookup or scan. It is as current as the leader's answer.
     pub any_replica: bool,
+    /// Asks that the route in the response, if there is one, has its [`neighbours`](crate::Route::neighbours).
+    pub wants_neighbours: bool,
     /// Whose write this is, if a proxy or a gateway passes it on.
     pub caller: Option<Caller>,
     /// How much longer the client will wait. A machine that cannot begin the request in that time refuses it.
@@ -39,6 +41,7 @@ impl Request {
             id,
             group: None,
             any_replica: false,
+            wants_neighbours: false,
             caller: None,
             time_left: None,
             seen,
@@ -46,6 +49,12 @@ impl Request {
             scope,
             op,
         }
+    }
+
+    /// Moves the request out, and leaves one that owns nothing.
+    #[inline]
+    pub fn take(&mut self) -> Request {
+        std::mem::replace(self, Request::new(self.id, Op::Ping))
     }
 }
 
@@ -68,11 +77,6 @@ impl SessionId {
         if self.0 >> 48 == Self::MACHINE_TAG { SessionId(!self.0) } else { self }
     }
 }
-
-/// A reading of the cluster's own clock, in milliseconds since its founding. It owes nothing to the time of
-/// day. It decides only when the ids of old writes may be forgotten.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp(pub u64);
 
 /// What makes a write safe to send again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

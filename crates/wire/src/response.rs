@@ -60,6 +60,7 @@ impl Response {
 
     /// Says that a request is crossing a slow link, and getting on. It answers no request, and goes only to a client whose
     /// [`Hello`](crate::Hello) asked for it.
+    #[inline]
     pub fn progress() -> Response {
         Response::plain(0, Outcome::Pong)
     }
@@ -77,6 +78,8 @@ pub struct Route {
     pub leader: Address,
     /// The leader is among them.
     pub replicas: Vec<Address>,
+    /// Other ranges near it with their groups, if the request asked. They may be older than what the client knows.
+    pub neighbours: Vec<(Fences, GroupId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,13 @@
 //! What keeps a request from taking effect once its sender has given up on it.
 
-use crate::{Attribution, Author, Failure, FailureKind, Reason, Stamp, words};
+use serde::{Deserialize, Serialize};
+
+use crate::{Attribution, Author, Failure, FailureKind, Reason, words};
+
+/// A reading of the cluster's own clock, in milliseconds since its founding. It owes nothing to the time of
+/// day. Deadlines are stated in it, and it decides when the ids of old writes may be forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
 
 /// Names the process whose copy of the cluster's clock gave a stamp, and how far that copy had jumped. Copies lag one another
 /// and a restart sets one back, so a deadline means something only to a machine that has compared its clock with that process's.

@@ -91,6 +91,7 @@ fn request() -> impl Strategy<Value = Request> {
     ];
     (number(), option::of(number()), op).prop_map(|(id, group, op)| Request {
         any_replica: id % 2 == 1,
+        wants_neighbours: id % 3 == 1,
         scope: match id % 3 {
             0 => rightlink_wire::Scope::Default,
             1 => rightlink_wire::Scope::Tree,
@@ -157,6 +158,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Reason::StaleCursor,
         Reason::Unchecked,
         Reason::NoSuchTable,
+        Reason::NotPrimary,
         Reason::EntriesUnread,
         Reason::Overtaken,
     ]);
@@ -242,7 +244,8 @@ fn response() -> impl Strategy<Value = Response> {
     let address = || ".{0,12}".prop_map(Address::from);
     let route = (fences(), any::<u32>(), address(), vec(address(), 0..4)).prop_map(
         |(fences, group, leader, replicas)| {
-            Box::new(Route { fences, group: GroupId(group), leader, replicas })
+            let neighbours = vec![(fences.clone(), GroupId(!group)); group as usize % 3];
+            Box::new(Route { fences, group: GroupId(group), leader, replicas, neighbours })
         },
     );
     (number(), option::of(number().prop_map(Stamp)), any::<(u32, u32)>(), option::of(route), outcome())

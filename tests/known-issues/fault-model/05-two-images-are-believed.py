@@ -38,7 +38,7 @@ with Site(watermarks=True) as site:
     value = site.get(KEY, seconds=10)
     if CONTROL:
         judge(value not in ("new", "refused"), f"after new was confirmed, the key read {value}")
-    site.until(lambda: site.get(KEY) != "refused", "the group does not serve")
-    refusal = Conn(PORT).one(get(KEY.encode()) + blob(RECEIPT, receipt))
+    site.until(lambda: site.get(KEY, seconds=0) != "refused", "the group does not serve")
+    refusal = Conn(PORT).ask(get(KEY.encode()) + blob(RECEIPT, receipt))
     is_detected = "rolled back" in str(refusal) and "Rolled back" in site.cli("status").stdout
     judge(not is_detected, f"the client that saw the write was told {refusal}", "its client is refused, and the alarm is raised")

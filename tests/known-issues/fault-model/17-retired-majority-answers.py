@@ -46,7 +46,7 @@ with Site() as site:
         deadline = time.time() + 30
         while not (is_reported := "rightlink remains" in site.cli("status", at=[2]).stdout) and time.time() < deadline:
             time.sleep(0.2)
-        value = site.cli("get", "1/1/p", at=[0, 1]).stdout.strip()
+        value = site.ask("get", "1/1/p", at=[0, 1]).stdout.strip()
         said = f"after the partition a lookup gave {value!r}, and the stray write was reported: {is_reported}"
         judge(value != "new" or not is_reported, said, said)
     judge(value == "old", "a lookup gave `old` after `new` was acknowledged", f"a lookup gave {value!r}")

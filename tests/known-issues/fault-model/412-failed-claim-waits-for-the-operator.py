@@ -30,8 +30,11 @@ with Site() as site:
     def insist(*words):
         site.until(lambda: site.cli(*words).returncode == 0, f"`{words[0]}` failed")
 
-    def value():
+    def value_or_nothing():
         return site.cli("get", KEY).stdout.strip()
+
+    def value():
+        return site.ask("get", KEY).stdout.strip()
 
     if "unfinalized" in sys.argv:
         site.start(0, 1, 2, program=os.environ["PREVIOUS_PROGRAM"])
@@ -43,8 +46,8 @@ with Site() as site:
     insist("hold", "balance", "1h")
     insist("put", KEY, "free")
     time.sleep(3)
-    revision = json.loads(site.cli("get", KEY, "--json").stdout)["revision"]
-    leader = site.node_at(json.loads(site.cli("locate", KEY, "--json").stdout)["leader"])
+    revision = json.loads(site.ask("get", KEY, "--json").stdout)["revision"]
+    leader = site.node_at(json.loads(site.ask("locate", KEY, "--json").stdout)["leader"])
     others = sorted(set(range(3)) - {leader})
     first = Conn(site.port + leader)
     # A busy leader has just heard its followers, and logs a write without asking them first.
@@ -65,10 +68,10 @@ with Site() as site:
     site.start(0, 1, 2)
 
     show(stopped := site.accept_loss())
-    if value() == "free":
+    if value_or_nothing() == "free":
         give_up("the first claim was not logged")
-    if stopped.returncode != 4 or f'{KEY}  keep: "ann"  drop: "free"' not in stopped.stdout or value():
-        judge(True, f"the recovery exited with {stopped.returncode}, and the key read {value()!r}")
+    if stopped.returncode != 4 or f'{KEY}  keep: "ann"  drop: "free"' not in stopped.stdout or value_or_nothing():
+        judge(True, f"the recovery exited with {stopped.returncode}, and the key read {value_or_nothing()!r}")
     show(site.cli(*site.until(site.advice, "status gave no command"), "--doubtful", WORD))
     served = value()
 

@@ -29,5 +29,5 @@ with Site(PORT) as site:
     refusal = failure(conn.one(put(b"key", b"given up") + deadline))
     if conn.insist(get(b"key"))[2] >= last_stamp:
         give_up("the deadline has passed by the machines' own clocks too")
-    stored, silent = site.cli("get", "key").stdout.strip(), [node for node in range(3) if "clock_gap" not in site.log(node)]
+    stored, silent = site.ask("get", "key").stdout.strip(), [node for node in range(3) if "clock_gap" not in site.log(node)]
 judge(stored != "confirmed" or silent, f"the late put was told {refusal}, the key has {stored!r}, and {silent} logged no gap")

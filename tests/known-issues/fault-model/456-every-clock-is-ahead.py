@@ -17,7 +17,7 @@ BACKUP, KEY, FAST = f"{tempfile.mkdtemp()}/backup", "1/1790000000000000/claim", 
 
 
 def write(site):
-    return int(json.loads(site.cli("put", KEY, "taken", "--json").stdout)["revision"])
+    return int(json.loads(site.ask("put", KEY, "taken", "--json").stdout)["revision"])
 
 
 with Site() as site:

@@ -14,6 +14,7 @@ import sys
 import time
 
 from computers import Site
+from patience import eventually
 from verdict import judge
 
 IS_COMPARED, KEY = "compared" in sys.argv, "7/1798761600000000/p"
@@ -48,5 +49,5 @@ with Site("abcd", watermarks=True) as site:
     site.until(lambda: site.cli(*advised("--accept-loss")[1].split(), at="a").returncode == 0, "the recovery failed")
     site.start("c")
     time.sleep(8)
-    is_kept = "rightlink remains" in site.cli("status", at="a").stdout
+    is_kept = eventually(lambda: "rightlink remains" in site.cli("status", at="a").stdout)
     judge(not is_kept, f"c returned with the last copy of a write, and {'kept' if is_kept else 'dropped'} it")

@@ -40,7 +40,7 @@ with Site("a", watermarks=True) as site:
         with contextlib.suppress(Error):
             client.get(b"key")
         start_at("127.0.0.3")
-        site.until(lambda: site.get("key") == "saved", "the machine did not serve again")
+        site.until(lambda: site.get("key", seconds=0) == "saved", "the machine did not serve again")
         try:
             value = client.get(b"key")
         except Error as error:

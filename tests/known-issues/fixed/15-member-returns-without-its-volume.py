@@ -10,6 +10,7 @@ import shutil
 import time
 
 from partitions import Site
+from patience import eventually
 from verdict import judge
 
 RECORDS, LATE = 5000, 1000
@@ -25,13 +26,16 @@ with Site() as site:
     os.rename(site.data(1), site.dir + "/volume")
     site.start(1, join=[2])
     time.sleep(8)
-    if f"Running on an empty or an old disk: {site.address(1)}" not in (said := site.cli("status").stdout):
+    pointer = f"Running on an empty or an old disk: {site.address(1)}"
+    if pointer not in (said := eventually(lambda: site.cli("status").stdout, lambda said: pointer in said)):
         judge(True, "`status` does not point to the volume:\n" + said)
 
     site.stop(1)
     shutil.rmtree(site.data(1))
     os.rename(site.dir + "/volume", site.data(1))
+    starts = site.log(1).count("running in a cluster")
     site.start(1, join=[2])
+    site.until(lambda: site.log(1).count("running in a cluster") > starts, "the node did not start")
     time.sleep(5)
     if "`rightlink vouch " in (said := site.cli("status").stdout) or "`rightlink fork" in said:
         judge(True, "`status` asks for a word:\n" + said)

@@ -10,6 +10,7 @@ import urllib.request
 
 import rawclient as raw
 from partitions import OPERATOR, Site
+from patience import eventually
 from verdict import give_up, judge
 
 RECEIPT, RECOVERY_IN_RECEIPT, RECOVERY = 24, 4, 25
@@ -32,13 +33,19 @@ with Site() as site:
     site.cut(others, [OPERATOR])
 
     site.until(lambda: site.cli("get", "1/1/p", at=old).stdout.strip() == "old", "the two did not run on")
-    refusals = [raw.failure(raw.Conn(site.port + node).one(LOOKUP + told)) for node in old]
-    pages = [urllib.request.urlopen(f"http://{site.address(node)}/metrics").read().decode() for node in old]
-    seen = {
-        "refusal": all("has not heard of recovery" in (refusal or "") for refusal in refusals),
-        "metric": any("rightlink_recovery_missed 1" in page for page in pages),
-        "problem": "Unaware of a recovery" in site.cli("status", at=old).stdout,
-    }
-    time.sleep(2)
-    seen["log event"] = any("recovery_missed" in site.log(node) for node in old)
+    # The leader first asks the electors about the recovery. On a late machine that takes longer than a request may wait.
+    refusals = [raw.failure(raw.Conn(site.port + node).ask(LOOKUP + told)) for node in old]
+
+    def metrics(node: int) -> str:
+        return urllib.request.urlopen(f"http://{site.address(node)}/metrics").read().decode()
+
+    def signs() -> dict[str, bool]:
+        return {
+            "refusal": all("has not heard of recovery" in (refusal or "") for refusal in refusals),
+            "metric": any("rightlink_recovery_missed 1" in metrics(node) for node in old),
+            "problem": "Unaware of a recovery" in site.cli("status", at=old).stdout,
+            "log event": any("recovery_missed" in site.log(node) for node in old),
+        }
+
+    seen = eventually(signs, lambda seen: all(seen.values()))
     judge(not all(seen.values()), f"a client that knew of the recovery got {refusals}, and there was {seen}")

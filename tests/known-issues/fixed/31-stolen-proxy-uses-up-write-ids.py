@@ -40,7 +40,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
     session = SESSION + 1 if "control" in sys.argv else SESSION
     ids = {n: write_id(session, n, stamp, 1 if "in-doubt" in sys.argv else n) for n in puts}
     done = [n for n in puts if not failure(scanner.one(blob(3, ids[n]) + puts[n]))]
-    lost = [n for n in done if parse(scanner.one(get(key(17, n)))[8]).get(1) != b"scanned"]
+    lost = [n for n in done if parse(scanner.ask(get(key(17, n)))[8]).get(1) != b"scanned"]
 if "control" in sys.argv and not done:
     give_up("no put was acknowledged")
 judge(

@@ -18,9 +18,9 @@ with Site() as site:
     # Each large import goes to a group that is drawn by lot.
     for depot in DEPOTS:
         site.cli("import", input="".join(f"{depot},{MICROS + n},p,{'x' * 1000}\n" for n in range(EACH)))
-    site.cli("hold", "balance", "1h")
+    site.ask("hold", "balance", "1h")
     site.until_well()
-    homes = {depot: json.loads(site.cli("locate", f"{depot}/{MICROS + 500}/p", "--json").stdout) for depot in DEPOTS}
+    homes = {depot: json.loads(site.ask("locate", f"{depot}/{MICROS + 500}/p", "--json").stdout) for depot in DEPOTS}
     members = {depot: {site.node_at(address) for address in home["replicas"]} for depot, home in homes.items()}
     apart = [depot for depot in DEPOTS[1:] if len(members[depot - 1] - members[depot]) >= 2]
     if not apart:

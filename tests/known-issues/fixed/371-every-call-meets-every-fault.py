@@ -29,6 +29,7 @@ from typing import Any
 from partitions import OPERATOR, Site
 from rawclient import BIN
 from rightlink import AsyncClient, Client, Key, OutcomeUnknown, Refused, Selection
+from stopwatch import Stopwatch
 from verdict import judge
 
 FAULT = sys.argv[1]
@@ -142,7 +143,7 @@ with Site() as site:
     asked = PROXIES if "proxy" in FAULT else nodes
     if FAULT == "one-address":
         # The callers can reach only a machine that has no copy of the key. It is then restarted.
-        copies = json.loads(site.cli("locate", KEY, "--json").stdout)["replicas"]
+        copies = json.loads(site.ask("locate", KEY, "--json").stdout)["replicas"]
         asked = [node for node in nodes if site.address(node) not in copies][:1]
         site.cut([OPERATOR], [node for node in nodes if node not in asked])
 
@@ -184,7 +185,9 @@ with Site() as site:
         site.until(lambda: site.cli("where", "1Z9", at=asked if FAULT == "one-address" else nodes[-1:]).returncode == 0, "the others do not serve")
     threads = ThreadPoolExecutor(len(jobs))
     running = {name: threads.submit(*job) for name, job in jobs.items()}
-    wait(running.values(), LONGEST)
+    stopwatch = Stopwatch()
+    while (left := LONGEST - stopwatch.seconds()) > 0 and wait(running.values(), left).not_done:
+        pass
     endings = {name: (job.exception() or job.result()) if job.done() else "late" for name, job in running.items()}
 expected = "right" if IS_SERVED else "refused"
 others = {name: ending for name, ending in endings.items() if ending != expected}

@@ -55,5 +55,5 @@ with Site("abcde", watermarks=True) as site:
     print("init exits with", site.cli("init", at="ab").returncode)
     values = {site.get(KEY, at="ab", seconds=10)}
     os.environ["RIGHTLINK_CLUSTER_ID"] = cluster
-    values.add(site.get(KEY, at="ab"))
+    values.add(site.get(KEY, at="ab", seconds=0))
     judge(values - {"saved", "refused"}, f"at the seeds, the key read {values}")

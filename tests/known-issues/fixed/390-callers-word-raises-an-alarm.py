@@ -42,7 +42,7 @@ with Site(PORT) as site:
     if "upgraded" in sys.argv:
         site.until(lambda: site.cli("upgrade", "finalize", "--yes").returncode == 0, "the upgrade was not finalized")
         site.until(lambda: all(divmod(parse(fetch_receipt())[2], 1 << TAG_BITS)), "receipts have no tags")
-    site.cli("put", "key", "value")
+    site.ask("put", "key", "value")
     receipt, invention = fetch_receipt(), b"" if "control" in sys.argv else b"\x19invented"
     if "index" in sys.argv:
         restart(site)

@@ -110,11 +110,11 @@ with Site() as site:
         show(merged := site.cli("restore", place, "--merge", "--doubtful", "replace"))
     if merged.returncode > 1:
         give_up(merged.stderr)
-    value = site.cli("get", "0/1/P").stdout.strip()
+    value = site.ask("get", "0/1/P").stdout.strip()
     insist("delete", "0/1/P")
     for saved in Path(place).glob("replaced-*"):
         site.cli("restore", saved, "--merge", "--partial", "--undelete")
-    found = merged.returncode, value, site.cli("get", "0/1/P").stdout.strip(), "could not be saved" in merged.stderr
+    found = merged.returncode, value, site.ask("get", "0/1/P").stdout.strip(), "could not be saved" in merged.stderr
     judge(
         found != ((1, "old", "", True) if "unwritable" in sys.argv else (0, "new", "old", False)),
         f"after the merge, which exited with {found[0]}, the key read {value!r}, and {found[2]!r} was saved",

@@ -34,7 +34,7 @@ with Site() as site:
         return sorted({key for done in merges for key in re.findall(r"^In doubt: (\S+)", done.stdout, re.M)})
 
     def values() -> list[str]:
-        return [site.cli("get", key).stdout.strip() for key in KEYS]
+        return [site.ask("get", key).stdout.strip() for key in KEYS]
 
     site.found(5)
     for chore in "balance", "moves":
@@ -42,7 +42,7 @@ with Site() as site:
     for key in KEYS:
         insist("put", key, "before")
     time.sleep(1)
-    old = [site.node_at(address) for address in json.loads(site.cli("locate", KEYS[0], "--json").stdout)["replicas"]][:2]
+    old = [site.node_at(address) for address in json.loads(site.ask("locate", KEYS[0], "--json").stdout)["replicas"]][:2]
     new = sorted(set(range(5)) - set(old))
     site.cut(old, new), site.cut(["operator"], old)
     if site.accept_loss(at=new).returncode:
@@ -68,5 +68,5 @@ with Site() as site:
     if (listed, merged) != ({"both-put", "new-deleted", "old-deleted"}, ["new side", "", "new side", "new side"]):
         judge(True, f"the merges listed {listed}, and left {merged}")
     merge(saved, "--doubtful", "replace")
-    found = [*values(), site.cli("get", "unknown-to-old").stdout.strip()]
+    found = [*values(), site.ask("get", "unknown-to-old").stdout.strip()]
     judge(found != ["last", "last", "new side", "", "last", "new side"], f"the operator's word left {found}")

@@ -34,7 +34,7 @@ with Site() as site:
     for n in range(40):
         insist(site, "put", f"1/{1790000000000000 + n}/a", "v")
     time.sleep(2)
-    survivor, *lost = [site.node_at(address) for address in json.loads(site.cli("locate", KEY, "--json").stdout)["replicas"]]
+    survivor, *lost = [site.node_at(address) for address in json.loads(site.ask("locate", KEY, "--json").stdout)["replicas"]]
     site.kill(survivor)
     insist(site, "put", OTHER, "later")
     insist(site, "delete", KEY)
@@ -43,7 +43,7 @@ with Site() as site:
         time.sleep(0.2)
     site.kill(*lost)
     site.start(survivor)
-    if site.accept_loss(at=sorted(set(range(5)) - set(lost))).returncode or site.cli("get", KEY).returncode:
+    if site.accept_loss(at=sorted(set(range(5)) - set(lost))).returncode or site.ask("get", KEY).returncode:
         give_up("the recovery did not bring the key back")
     site.start(*lost)
     for n, (address, groups) in enumerate(site.until(lambda: remains(site), "the members have no remains")):
@@ -52,10 +52,10 @@ with Site() as site:
     for merge in merges:
         show(merge)
     is_listed = any("backup: no record" in merge.stdout and merge.returncode == 1 for merge in merges)
-    is_back = site.cli("get", KEY).returncode == 0
+    is_back = site.ask("get", KEY).returncode == 0
     if is_back and not is_listed:
         judge(True, "the deleted key is back, and no merge listed it")
     for saved in glob.glob(f"{site.dir}/saved*/*"):
         show(site.cli("restore", saved, "--merge", "--partial", "--doubtful", "replace"))
-    found = site.cli("get", KEY).returncode, site.count()
+    found = site.ask("get", KEY).returncode, site.count()
     judge(found != (1, 39), f"after the operator's word, the lookup's exit code and the count were {found}")

@@ -27,12 +27,12 @@ with Site() as site:
         site.until(lambda: site.cli(*words).returncode == 0, f"`{words[0]}` failed")
 
     def values() -> list[str]:
-        return [site.cli("get", key).stdout.strip() for key in KEYS]
+        return [site.ask("get", key).stdout.strip() for key in KEYS]
 
     site.found(3)
     insist("hold", "balance", "1h"), insist("put", "another", "")
     time.sleep(3)
-    leader = site.node_at(json.loads(site.cli("locate", KEYS[0], "--json").stdout)["leader"])
+    leader = site.node_at(json.loads(site.ask("locate", KEYS[0], "--json").stdout)["leader"])
     others = sorted(set(range(3)) - {leader})
     loader = Conn(site.port + leader)
     # A busy leader has just heard its followers, and logs a write without asking them first.

@@ -14,6 +14,7 @@ import time
 
 import rightlink
 from rawclient import Cluster
+from stopwatch import Stopwatch
 from verdict import give_up, judge
 
 SCANS, TIMEOUT, TIME = 50 if "control" in sys.argv else 1000, 2, 1_790_000_000_000_000
@@ -43,11 +44,11 @@ with Cluster(14610, 7, "--leaf-records=16") as cluster:
     time.sleep(4)
 
     client = rightlink.Client(",".join(sorted(set(cluster.addresses) - down)), timeout=TIMEOUT)
-    began = time.monotonic()
+    stopwatch = Stopwatch()
     scans, gap, _ = client.where("cage")
-    took = time.monotonic() - began
+    took = stopwatch.seconds()
     cluster.cli("where", "cage", f"--timeout={TIMEOUT}s")
-    command_took = time.monotonic() - began - took
+    command_took = stopwatch.seconds() - took
 if gap is None or len(scans) < SCANS // 2:
     give_up(f"the answer has {len(scans)} scans, and the gap {gap}")
 judge(

@@ -20,7 +20,7 @@ with Site() as site:
     site.found(3)
     for parcel, value in RECORDS.items():
         site.cli("put", f"17/2027-01-01T08:00:00Z/{parcel}", value, check=True)
-    before, export, saved = site.cli("scan").stdout, Path(site.dir, "day.csv"), Path(site.dir, "saved/day.csv")
+    before, export, saved = site.ask("scan").stdout, Path(site.dir, "day.csv"), Path(site.dir, "saved/day.csv")
     export.write_text(site.cli("scan", "--csv", check=True).stdout)
     saved.parent.mkdir()
     if "soffice" in sys.argv:

@@ -71,6 +71,6 @@ with Site(PORT) as site:
     site.until(lambda: site.cli("put", "key", "confirmed").returncode == 0, "no put was confirmed")
     is_released.set()
     time.sleep(2)
-    stored = site.cli("get", "key").stdout.strip()
+    stored = site.ask("get", "key").stdout.strip()
     proxy.kill()
 judge((code, stored) != (4, "confirmed"), f"the writer exited with {code}, and the key has {stored!r}")

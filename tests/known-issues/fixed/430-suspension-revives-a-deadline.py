@@ -76,6 +76,6 @@ with Site(PORT) as site:
         suspend_command(site)
     else:
         suspend_cluster(site, proxy, PROXY_PORT if "proxy" in sys.argv else PORT)
-    stored = site.cli("get", "key").stdout.strip()
+    stored = site.ask("get", "key").stdout.strip()
     proxy.kill()
 judge(stored != "confirmed", f"the key has {stored!r}")

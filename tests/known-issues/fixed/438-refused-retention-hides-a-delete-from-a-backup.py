@@ -35,4 +35,4 @@ with Site() as site, Site(port=13500) as other:
     must("restore", place, at=other)
     if site.count() != 99:
         give_up("the cluster has lost records")
-    judge(other.cli("get", KEY).returncode == 0, f"the cluster has 99 records, and its restored backup {other.count()}")
+    judge(other.ask("get", KEY).returncode == 0, f"the cluster has 99 records, and its restored backup {other.count()}")

@@ -54,7 +54,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
         must(proxy, blob(3, with_nonce(write_id(PASSED_ON, 1, stamp), b"a guess!")) + put(KEY, b"scanned"))
         must(proxy, delete(KEY))
         refusal = failure(scanner.one(blob(3, own_id) + put(KEY, b"scanned")))
-        is_lost = not refusal and parse(scanner.one(get(KEY))[8]).get(1) != b"scanned"
+        is_lost = not refusal and parse(scanner.ask(get(KEY))[8]).get(1) != b"scanned"
         verdict = is_lost, "the put was confirmed, and is not there", "no confirmed put is missing"
     else:
         claim = blob(13, blob(1, KEY) + blob(2, b"mine"))

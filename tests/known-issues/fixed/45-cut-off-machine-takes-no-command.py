@@ -19,7 +19,7 @@ STATUS, VOUCH = blob(10, bytes([4])), blob(10, bytes([8]))
 
 
 def obeys(request: bytes, certs: Path) -> bool:
-    return failure(Secure(PORT, str(certs)).one(request)) is None
+    return failure(Secure(PORT, str(certs)).ask(request)) is None
 
 
 with Cluster(PORT, 3, secure=True) as cluster:

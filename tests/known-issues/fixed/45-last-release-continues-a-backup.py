@@ -11,13 +11,12 @@ import shutil
 import sys
 
 from partitions import Site
-from rawclient import BIN
-from rig import LocalCluster
+from rawclient import BIN, PatientCluster
 from verdict import give_up, judge
 
 PREVIOUS = os.environ["PREVIOUS_PROGRAM"]
 
-with LocalCluster(PREVIOUS, 3, 14350, secure=True) as lost, Site(14360) as new:
+with PatientCluster(PREVIOUS, 3, 14350, secure=True) as lost, Site(14360) as new:
     lost.up()
     lost.issue("gone", "reader")
     # The new cluster has certificates from before the name was revoked.

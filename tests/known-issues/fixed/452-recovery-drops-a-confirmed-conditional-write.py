@@ -21,12 +21,12 @@ with Site() as site:
     site.found(3)
     site.until(lambda: site.cli("put", KEY, "old").returncode == 0, "the first put failed")
     time.sleep(3)
-    leader = site.node_at(json.loads(site.cli("locate", KEY, "--json").stdout)["leader"])
+    leader = site.node_at(json.loads(site.ask("locate", KEY, "--json").stdout)["leader"])
     survivor, third = set(range(3)) - {leader}
     # With one machine down, the survivor is part of every majority.
     site.stop(third)
     time.sleep(1)
-    revision = json.loads(site.cli("get", KEY, "--json").stdout)["revision"]
+    revision = json.loads(site.ask("get", KEY, "--json").stdout)["revision"]
     if site.cli("put", KEY, "new", *([] if "control" in sys.argv else ["--if-revision", revision])).returncode:
         give_up("the put was not confirmed")
     site.kill(leader)

@@ -48,7 +48,7 @@ def must(done):
 
 
 def revision(site):
-    return int(json.loads(must(site.cli("put", KEY, "taken", "--json")))["revision"])
+    return int(json.loads(must(site.ask("put", KEY, "taken", "--json")))["revision"])
 
 
 def stop_third(site):

@@ -26,5 +26,5 @@ with Site() as site:
     began = time.monotonic()
     done = site.cli("import", input="".join(f"1,{NOW + n - 10**10 * (n in EXPIRED)},p,v\n" for n in range(LINES)))
     took, sound = time.monotonic() - began, LINES - len(EXPIRED)
-    stored = int(site.cli("count", "--from", f"1/{NOW}").stdout)
+    stored = int(site.ask("count", "--from", f"1/{NOW}").stdout)
 judge(stored != sound, f"`import` stored {stored} of {sound} sound lines, and exited with {done.returncode} after {took:.0f} s")

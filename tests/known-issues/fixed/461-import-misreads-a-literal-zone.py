@@ -26,7 +26,7 @@ with Site() as site:
     for depot, (text, form) in enumerate(CONTROLS if "control" in sys.argv else CASES, 1):
         lines = f"depot,time,parcel,value\n{depot},{text},p,v\n"
         site.cli("import", "--time-format", form, "--time-zone", "Europe/Berlin", input=lines)
-        stored = site.cli("scan", "--from", depot, "--to", depot + 1).stdout
+        stored = site.ask("scan", "--from", depot, "--to", depot + 1).stdout
         if stored and MEANT not in stored:
             wrong.append(f"`{text}` as {stored.split('/')[1]}")
     judge(wrong, f"it stored {', '.join(wrong)}", "each time was read as it was meant, or refused")

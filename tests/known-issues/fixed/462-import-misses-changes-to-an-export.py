@@ -19,9 +19,9 @@ with Site() as site:
     wrong = []
     # LibreOffice saves the date like this.
     for value, changed, meant in [(NUMBER, "", ""), (DATE, "01/05/26", DATE)]:
-        site.cli("put", KEY, value)
-        done = site.cli("import", input=site.cli("scan", "--csv").stdout.replace(f",{value},", f",{changed},"))
-        stored = site.cli("get", KEY).stdout.strip()
+        site.ask("put", KEY, value)
+        done = site.cli("import", input=site.ask("scan", "--csv").stdout.replace(f",{value},", f",{changed},"))
+        stored = site.ask("get", KEY).stdout.strip()
         if done.returncode == 0 and stored != meant:
             wrong.append(f"{stored!r} for {meant!r}")
     judge(wrong, f"the cluster has {' and '.join(wrong)}", "each change was obeyed or refused")

@@ -32,7 +32,7 @@ def count_served(request: Callable[[int], bytes], caller: int) -> int:
 
 with MeasuredSite(cache_mb=8, library="slow-sync.c") as site, ThreadPoolExecutor(CALLERS) as callers:
     site.found()
-    site.cli("hold", "moves", "5m")
+    site.ask("hold", "moves", "5m")
     loader = site.connect("a")
     for first in range(0, RECORDS, BATCH):
         site.write(loader, [put(key(number), VALUE) for number in range(first, first + BATCH)])

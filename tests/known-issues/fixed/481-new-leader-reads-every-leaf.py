@@ -15,7 +15,7 @@ RECORDS, BATCH, VALUE = 10_000, 25, bytes(60_000)
 
 with MeasuredSite(cache_mb=8, library="slow-sync.c") as site:
     site.found()
-    site.cli("hold", "moves", "5m")
+    site.ask("hold", "moves", "5m")
     connection = site.connect("a")
     for first in 2 * list(range(0, RECORDS, BATCH)):
         site.write(connection, [put(b"%08d" % number, VALUE) for number in range(first, first + BATCH)])

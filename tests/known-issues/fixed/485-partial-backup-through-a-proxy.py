@@ -17,10 +17,10 @@ with Site() as site:
     # Each large import goes to a group that is drawn by lot.
     for depot in DEPOTS:
         site.cli("import", input="".join(f"{depot},{MICROS + n},p,{'x' * 1000}\n" for n in range(EACH)))
-    site.cli("hold", "balance", "1h")
+    site.ask("hold", "balance", "1h")
     site.until_well()
     keys = {depot: f"{depot}/{MICROS + 500}/p" for depot in DEPOTS}
-    members = {depot: set(json.loads(site.cli("locate", key, "--json").stdout)["replicas"]) for depot, key in keys.items()}
+    members = {depot: set(json.loads(site.ask("locate", key, "--json").stdout)["replicas"]) for depot, key in keys.items()}
     apart = [depot for depot in DEPOTS[1:] if len(members[depot - 1] - members[depot]) >= 2]
     if not apart:
         give_up("no range on other machines follows one that can be stopped")

@@ -30,7 +30,7 @@ with Site() as site:
     if {"where", "get_many"} & set(sys.argv):
         Client(site.address(0), timeout=60).put_many(records)
     if "where" in sys.argv:
-        site.cli("set", "parcel-index", "on")
+        site.ask("set", "parcel-index", "on")
         subprocess.Popen([BIN, "proxy", "--listen", PROXY, "--cluster", site.address(0)], stderr=subprocess.DEVNULL)
         site.until(lambda: site.cli("where", "P", "--cluster", PROXY).returncode == 0, "the proxy does not serve")
     for command in "ip link set lo mtu 1500 gso_max_segs 1", f"tc qdisc add dev lo root tbf rate {RATE} burst 6k latency 200ms":

@@ -10,7 +10,8 @@ import subprocess
 import time
 
 from memory import MeasuredSite
-from verdict import give_up, judge
+from stopwatch import Stopwatch
+from verdict import judge
 
 PRELOAD = ["bench", "--preload", 1_500_000, "--value-bytes", 16, "--duration", "0s", "--timeout", "60s"]
 
@@ -20,25 +21,21 @@ class SlowSite(MeasuredSite):
         super().start(disk, join, READ_MS="3")
 
 
-def seconds_to_build(cache_mb: int, patience: float) -> float:
+def seconds_to_build(cache_mb: int, patience: float) -> tuple[float, float]:
+    """Returns how long it took, with the waits for a core and without."""
     with SlowSite(cache_mb, library="slow-reads.c") as site:
         site.found()
+        site.cli(*PRELOAD, check=True)
+        began, stopwatch = time.monotonic(), Stopwatch()
         try:
-            site.cli(*PRELOAD, check=True)
-            began = time.monotonic()
             site.cli("set", "parcel-index", "on", "--timeout", "60s", check=True, timeout=patience)
-        except subprocess.CalledProcessError as failure:
-            give_up(failure.stderr)
         except subprocess.TimeoutExpired:
-            return math.inf
-        return time.monotonic() - began
+            return math.inf, math.inf
+        return time.monotonic() - began, stopwatch.seconds()
 
 
-if (cached := seconds_to_build(256, patience=20)) == math.inf:
+if (cached := seconds_to_build(256, patience=20)[0]) == math.inf:
     judge(False, "this computer is too slow even with the large cache")
-cold = seconds_to_build(1, patience=3 * cached)
-judge(
-    cold > 3 * cached,
-    f"the build took {cached:.1f} s with the large cache, and over three times that with the small one",
-    f"the build took {cached:.1f} s with the large cache, and {cold:.1f} s with the small one",
-)
+# The computer may have grown more crowded meanwhile.
+cold = seconds_to_build(1, patience=300)[1]
+judge(cold > 3 * cached, f"the build took {cached:.1f} s with the large cache, and {cold:.1f} s with the small one")

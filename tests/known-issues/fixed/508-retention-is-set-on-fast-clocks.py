@@ -24,7 +24,7 @@ with Site() as site:
         assert "Set the wrong clocks right" in done.stderr
     else:
         site.until(lambda: site.cli("get", old).returncode == 1, "nothing expired", seconds=40)
-    is_gone = site.cli("get", young).returncode == 1
+    is_gone = site.ask("get", young).returncode == 1
     if is_gone and time.time() > expires_at:
         give_up("the record's time has come")
     judge(is_gone, "a record has expired early", "the record stayed")

@@ -10,11 +10,11 @@ from verdict import give_up, judge
 
 with Site() as site:
     site.found(1)
-    site.cli("put", "17/1/P", "scanned")
+    site.ask("put", "17/1/P", "scanned")
     if "control" not in sys.argv:
-        site.cli("set", "parcel-index", "on")
+        site.ask("set", "parcel-index", "on")
         site.until(lambda: site.cli("where", "P").returncode == 0, "the index was not built")
-    runs = [site.cli("changes", "--cursor", site.data(0) + ".cursor") for _ in range(3)]
+    runs = [site.ask("changes", "--cursor", site.data(0) + ".cursor") for _ in range(3)]
     if any(run.returncode for run in runs):
         give_up("the feed failed")
     judge(runs[-1].stdout != "", f"the third run printed {runs[-1].stdout!r}")

@@ -20,5 +20,5 @@ with Cluster(PORT, 1) as cluster:
         if refusal := failure(Conn(PORT).one(HOLD_MOVES_FOR_A_SECOND + blob(70, b"\x19" + struct.pack("<Q", command)))):
             give_up(refusal)
         time.sleep(2)
-    listed = cluster.cli("audit").stdout.count(" hold ")
+    listed = cluster.run("audit").count(" hold ")
 judge(listed < 2, f"two holds took effect, and the trail lists {listed}", "the trail lists both holds")

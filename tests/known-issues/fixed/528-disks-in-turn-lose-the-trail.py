@@ -11,7 +11,7 @@ from verdict import give_up, judge
 with Site() as site:
 
     def acts() -> int:
-        return len(site.cli("audit", "--json").stdout.splitlines())
+        return len(site.ask("audit", "--json").stdout.splitlines())
 
     site.found()
     connection = Conn(12400)

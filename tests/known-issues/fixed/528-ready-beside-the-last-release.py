@@ -5,11 +5,10 @@
 import os
 import time
 
-from rawclient import BIN
-from rig import LocalCluster
+from rawclient import BIN, PatientCluster
 from verdict import judge
 
-with LocalCluster(os.environ["PREVIOUS_PROGRAM"], 12, 14330) as cluster:
+with PatientCluster(os.environ["PREVIOUS_PROGRAM"], 12, 14330) as cluster:
     cluster.up("--cache-mb", 16)
     cluster.kill_one(7)
     cluster.program = BIN

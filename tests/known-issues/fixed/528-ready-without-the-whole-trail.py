@@ -29,7 +29,7 @@ def announce_certificate(number: int) -> bytes:
 with Site() as site:
 
     def acts() -> int:
-        return len(site.cli("audit", "--json").stdout.splitlines())
+        return len(site.ask("audit", "--json").stdout.splitlines())
 
     def empty(machine: str) -> None:
         site.kill(machine)

@@ -37,7 +37,7 @@ with tempfile.TemporaryDirectory() as folder:
     with Cluster(PORT, 3, "--cache-mb", 32) as cluster:
         cluster.cli("hold", "moves", "1h", check=True)
         time.sleep(3)
-        leader = int(json.loads(cluster.cli("locate", "17", "--json").stdout)["leader"].split(":")[1])
+        leader = int(json.loads(cluster.run("locate", "17", "--json"))["leader"].split(":")[1])
         conn, flags = Conn(leader), []
         if failure(conn.one(put(KEY, b"before"))):
             give_up("the group does not serve")

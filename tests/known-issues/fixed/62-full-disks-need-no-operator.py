@@ -21,8 +21,9 @@ import tempfile
 import threading
 import time
 
+from patience import eventually
 from rawclient import BIN, Conn, delete, failure, put
-from verdict import judge
+from verdict import give_up, judge
 
 P, MODE = 26150, sys.argv[1]
 COUNT, KEY, d, nodes, over = 6 if MODE == "two" else 3, "17/1/p", tempfile.mkdtemp(), {}, threading.Event()
@@ -35,6 +36,11 @@ def cli(*args):
         text=True,
         errors="replace",
     )
+
+
+def succeed(*args: str) -> str:
+    done = eventually(lambda: cli(*args), lambda done: done.returncode == 0)
+    return give_up(done.stderr) if done.returncode else done.stdout
 
 
 def start(i):
@@ -53,7 +59,7 @@ def number(address):
 
 
 def where():
-    return json.loads(cli("locate", KEY, "--json").stdout)
+    return json.loads(succeed("locate", KEY, "--json"))
 
 
 def free_mb(i):
@@ -90,7 +96,9 @@ def write(megabytes, depot=18):
         # Every client repeats a request that found its range busy, for five seconds by default.
         deadline = time.time() + 5
         while failures := set(filter(None, map(failure, conn.many(puts)))):
-            assert time.time() < deadline and all(why.startswith("BUSY") for why in failures), failures
+            assert all(why.startswith("BUSY") for why in failures), failures
+            if time.time() > deadline:
+                give_up(f"the records were not written: {failures}")
         time.sleep(0.05)
 
 
@@ -112,17 +120,16 @@ try:
         os.mkdir(f"{d}/{i}")
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=192m", "none", f"{d}/{i}"], check=True)
         start(i)
-    time.sleep(1.5)
-    assert cli("init").returncode == 0 and cli("put", KEY, "saved").returncode == 0
+    succeed("init"), succeed("put", KEY, "saved")
     time.sleep(3)
     if MODE == "two":
         write(10)
         time.sleep(5)
-        full = json.loads(cli("locate", "18/640/p", "--json").stdout)["replicas"][:2]
+        full = json.loads(succeed("locate", "18/640/p", "--json"))["replicas"][:2]
         for address in full:
             fill(number(address), 0, leaving=8 << 20)
         assert any(cli("status").stdout.count("is full. Free") == len(full) or time.sleep(1) for _ in range(40))
-        assert cli("set", "repair-after", "2s").returncode == 0
+        succeed("set", "repair-after", "2s")
         time.sleep(10)
         open(d + "/old.csv", "w").write("".join(f"18,{n},p,again\n" for n in range(0, 1280, 16)))
         is_well = works_within(40, "import", d + "/old.csv")

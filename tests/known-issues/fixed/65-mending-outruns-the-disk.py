@@ -25,6 +25,6 @@ with MeasuredSite(cache_mb=128, library="slow-sync.c") as site:
     time.sleep(WATCH_SECONDS)
     if site.running["c"].poll() is not None:
         judge(True, f"the node ended with {site.running.pop('c').returncode}")
-    site.until(lambda: site.written_mb("c", "pages") >= LEAST_REPAIRED_MB, "the node fetched next to nothing", 90)
+    site.until(lambda: site.written_mb("c", "pages") >= LEAST_REPAIRED_MB, "the node fetched next to nothing", 300)
     peak, repaired = site.peak_mb("c"), site.written_mb("c", "pages")
     judge(peak > site.bound_mb, f"a node that may take {site.bound_mb} MiB took {peak} while it repaired {repaired} MB")

@@ -14,7 +14,7 @@ from memory import MeasuredSite
 from rawclient import put
 from verdict import give_up, judge
 
-LOG_MB, WRITERS, PATIENCE_SECONDS = 420, 3, 300
+LOG_MB, WRITERS, PATIENCE_SECONDS = 420, 3, 600
 with MeasuredSite(cache_mb=32, library="stalled-pages.c") as site:
     stalled, numbers = Path(site.dir, "stalled"), itertools.count()
     site.found()

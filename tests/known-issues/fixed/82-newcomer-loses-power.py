@@ -89,7 +89,7 @@ with Site("abcd", watermarks=True) as site:
     site.reboot(*"abcd")
     for machine in "abcd":
         site.start(machine)
-    value, first = site.get(key, seconds=30), site.get(FIRST_KEY)
+    value, first = site.get(key, seconds=30), site.get(FIRST_KEY, seconds=0)
     print(site.cli("status").stdout)
     judge(
         value != "saved" or first not in ("saved", "refused"),

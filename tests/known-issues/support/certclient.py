@@ -9,6 +9,7 @@ import struct
 import subprocess
 import time
 
+from patience import PATIENCE_SECONDS
 from rawclient import BIN, Conn, blob, num
 
 
@@ -16,7 +17,7 @@ def dial(port, certs, protocol):
     context = ssl.create_default_context(cafile=certs + "/ca.pem")
     context.load_cert_chain(certs + "/cert.pem", certs + "/key.pem")
     context.set_alpn_protocols([protocol])
-    s = context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=20), server_hostname="localhost")
+    s = context.wrap_socket(socket.create_connection(("127.0.0.1", port), timeout=PATIENCE_SECONDS), server_hostname="localhost")
     s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return s
 

@@ -3,12 +3,13 @@
 import shutil
 import signal
 import tempfile
-import time
 
+from commands import Commands
+from patience import eventually
 from verdict import give_up
 
 
-class Nodes:
+class Nodes(Commands):
     """`running` has the process of each node, whose log is in `dir`."""
 
     def __init__(self, timeout):
@@ -24,12 +25,7 @@ class Nodes:
         self.kill(*nodes, how=signal.SIGTERM)
 
     def until(self, holds, complaint, seconds=None):
-        deadline = time.time() + (self.timeout if seconds is None else seconds)
-        while not (result := holds()):
-            if time.time() > deadline:
-                give_up(complaint)
-            time.sleep(0.2)
-        return result
+        return eventually(holds, seconds=self.timeout if seconds is None else seconds) or give_up(complaint)
 
     def __enter__(self):
         return self

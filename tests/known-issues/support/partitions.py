@@ -9,9 +9,9 @@ import json
 import os
 import re
 import subprocess
-import time
 
 from nodes import Nodes
+from patience import eventually
 from rawclient import BIN
 from verdict import give_up
 
@@ -80,9 +80,6 @@ class Site(Nodes):
             *([] if has_own else ["--cluster", self.addresses(self.running if at is None else at)]),
         ]
 
-    def cli(self, *args, at=None, **options):
-        return subprocess.run(self.command(*args, at=at), capture_output=True, text=True, **options)
-
     def found(self, count, *shape, **options):
         self.start(*range(count), **options)
         self.until(lambda: self.cli("init", *shape).returncode == 0, "the cluster was not founded")
@@ -117,12 +114,8 @@ class Site(Nodes):
 
     def count(self, at=None, seconds=20):
         """How many records a scan returns, or None if every scan is refused for so long."""
-        deadline = time.time() + seconds
-        while (done := self.cli("scan", "--json", at=at)).returncode:
-            if time.time() > deadline:
-                return None
-            time.sleep(0.5)
-        return len(done.stdout.splitlines())
+        done = eventually(lambda: self.cli("scan", "--json", at=at), lambda done: done.returncode == 0, seconds)
+        return None if done.returncode else len(done.stdout.splitlines())
 
     def __exit__(self, *_):
         super().__exit__()

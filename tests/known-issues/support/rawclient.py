@@ -7,13 +7,17 @@ import os
 import socket
 import struct
 import subprocess
-import time
 import urllib.request
+from collections.abc import Container, Iterable
+from typing import Any
 
+import commands
+from patience import PATIENCE_SECONDS, eventually
 from rig import LocalCluster
+from verdict import give_up
 
 BIN = os.environ["RIGHTLINK"]
-KINDS = "UNKNOWN INVALID UNAVAILABLE BUSY OVERLOADED DISK_FULL FORGOTTEN DENIED".split()
+KINDS = dict(enumerate("UNKNOWN INVALID UNAVAILABLE BUSY OVERLOADED DISK_FULL FORGOTTEN DENIED".split())) | {12: "ROLLED_BACK"}
 
 
 def varint(n):
@@ -85,6 +89,10 @@ def failure(reply):
         return f"{KINDS[f.get(1, 0)]}: {f.get(2, b'').decode()}"
 
 
+def is_busy(reply: dict[int, Any]) -> bool:
+    return (failure(reply) or "").startswith("BUSY")
+
+
 def page(reply):
     p, rows, at = parse(reply[9]), [], 0
     b = p.get(1, b"")
@@ -98,7 +106,7 @@ def page(reply):
 class Conn:
     def __init__(self, port, source=None):
         """Without TLS, a node tells parties apart by their `source` addresses."""
-        self.s = socket.create_connection(("127.0.0.1", port), timeout=20, source_address=source and (source, 0))
+        self.s = socket.create_connection(("127.0.0.1", port), timeout=PATIENCE_SECONDS, source_address=source and (source, 0))
         self.s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.f = self.s.makefile("rb")
         self.frame(num(1, 1))
@@ -117,15 +125,31 @@ class Conn:
     def one(self, op):
         return self.many([op])[0]
 
+    def ask(self, op: bytes) -> dict[int, Any]:
+        """Repeats `op` while it is told BUSY, as every client does. That answer says only that a wait has grown long."""
+        return eventually(lambda: self.one(op), lambda reply: not is_busy(reply))
+
     def insist(self, op):
         """A caller that floods a node may rightly be refused for a while."""
-        deadline = time.monotonic() + 60
-        while failure(reply := self.one(op)) and time.monotonic() < deadline:
-            time.sleep(0.1)
-        return reply
+        return eventually(lambda: self.one(op), lambda reply: not failure(reply))
 
 
-class Cluster(LocalCluster):
+class PatientCluster(LocalCluster):
+    """A cluster whose start and whose commands are part of a case's set-up."""
+
+    def up(self, *flags: object) -> None:
+        try:
+            super().up(*flags)
+        except RuntimeError as error:
+            give_up(f"the cluster was not founded: {error}")
+
+    def run(self, *words: object, nodes: Iterable[int] | None = None, allowed: Container[int] | None = None) -> str:
+        if allowed is not None:
+            return super().run(*words, nodes=nodes, allowed=allowed)
+        return commands.run(self.command(*words, nodes=nodes), check=True).stdout
+
+
+class Cluster(PatientCluster):
     def __init__(self, port, nodes, *flags, secure=False):
         super().__init__(BIN, nodes, port, secure=secure)
         self.ports = list(range(port, port + nodes))
@@ -134,14 +158,15 @@ class Cluster(LocalCluster):
             # Commands, proxies and the callers of certclient.py all take the id from here.
             os.environ["RIGHTLINK_CLUSTER_ID"] = self.id
 
+    def env(self) -> dict[str, str]:
+        return dict(os.environ, RIGHTLINK_CLUSTER=",".join(self.addresses))
+
     def cli(self, *args, **kw):
-        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(self.addresses))
-        return subprocess.run([BIN, *map(str, args)], env=env, capture_output=True, text=True, **kw)
+        return commands.run([BIN, *map(str, args)], env=self.env(), **kw)
 
     def spawn(self, *args):
-        env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(self.addresses))
         return subprocess.Popen(
-            [BIN, *map(str, args)], env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+            [BIN, *map(str, args)], env=self.env(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
 
     def restart(self):

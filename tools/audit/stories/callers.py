@@ -6,16 +6,16 @@ from time import sleep, time
 from rig import key, now
 from .commands import Connection, field
 from .security import EVERY_DEED
-from .steps import places_apart, power_cut, story
+from .steps import anyone, jolt, places_apart, power_cut, story
 
 LIGHT = "native native hasty grpc grpc cli".split() * 2
 
 
-def pipeline(r, i, requests):
+def pipeline(r, i, requests, tls=None):
     """Sends the requests without waiting, and gives how many were answered."""
     answered = 0
     with contextlib.suppress(OSError, struct.error):
-        c = Connection(r, i)
+        c = Connection(r, i, tls)
         frames = b"".join(struct.pack(">I", len(m)) + m for m in (field(1, n + 2) + request for n, request in enumerate(requests)))
         threading.Thread(target=c.socket.sendall, args=(frames,), daemon=True).start()
         while answered < len(requests):
@@ -105,6 +105,35 @@ def greedy_callers(r):
                 callers = [threading.Thread(target=pipeline, args=(r, i, requests)) for i in r.members]
                 [caller.start() for caller in callers]
                 [caller.join() for caller in callers]
+
+
+@story(70, safe="D6 D27", secure=True, cache_mb=64)
+def fair_shares(r):
+    """Three machines share one core. One certificate floods them with recorded puts and long scans, and another's clients must be served."""
+    r.cores = dict.fromkeys(range(3), str(random.choice(sorted(os.sched_getaffinity(0)))))
+    r.found(range(3), leaf=0)
+    r.run("import", input="".join(f"5,{10**15 + n},p,{'v' * 100}\n" for n in range(5000)))
+    r.load(ways="native native grpc".split())
+    admin, greedy = os.environ["RIGHTLINK_TLS"], r.issue("greedy", "scanner:1-2000")
+    scans = [field(5, field(1, bytes.fromhex(key(5))) + field(2, bytes.fromhex(key(6))))] * 4000
+    for is_troubled in (False, True):
+        r.fault("one caller's flood")
+        os.environ["RIGHTLINK_TLS"] = greedy
+        flood = r.load("-stay", "-pause=200ms", ways=["flood"] * 4, warm=0)
+        os.environ["RIGHTLINK_TLS"] = admin
+        scanners = [threading.Thread(target=pipeline, args=(r, i, scans, greedy), daemon=True) for i in r.members]
+        [scanner.start() for scanner in scanners]
+        if is_troubled:
+            for _ in range(6):
+                jolt(r, kinds=["pause", "slow disk", "kill"], i=anyone(r))
+        else:
+            with r.window("D147", "another caller floods"):
+                sleep(15)
+        r.unload(flood)
+        r.must_serve("D27", "after a flood", after=15)
+    shed = sum(line.endswith("overloaded\n") for name in r.records[1:] for line in open(name))
+    r.notes.append(f"{shed:,} puts of the flood were answered OVERLOADED")
+    r.need(shed, "the flood was no overload")
 
 
 @story(40, safe="D27")

@@ -3,9 +3,11 @@
 import collections
 import json
 import random
+import re
 import subprocess
 import threading
 from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime
 from time import sleep, time
 from typing import Any
 
@@ -118,6 +120,32 @@ def feeds(r: Rig) -> None:
     judge(r, [away])
 
 
+@story(80, safe="D143")
+def complete_feeds(r: Rig) -> None:
+    """A follower says up to when it is complete, while machines fail and ranges move."""
+    r.found(range(6), leaf=8)
+    r.fill(12000)
+    follower = r.spawn(r.command("changes", "--hex", "--follow", "--complete-to", "--cursor=cursor", f"--depots={FIRST}-{FIRST + r.depots}"), "feed.log")
+    load = r.load("-past=20", ways="native native grpc cli".split())
+    jolt_after_each(r, (lambda: join(r, 6), lambda: power_cut(r), lambda: r.fill(parcel="more")))
+    r.unload(load)
+    r.need(follower.poll() is None, "the follower has ended")
+    follower.kill()
+    puts = [line.split() for line in open("record-a") if line.startswith("put/")]
+    writes = collections.Counter(put[5] for put in puts)
+    due = sorted(((int(put[2]), put[5]) for put in puts if put[3] == "ok" and put[6] != "-" and writes[put[5]] == 1), reverse=True)
+    printed, missed, judged = set[str](), list[str](), 0
+    for kind, *rest in filter(None, map(str.split, open("feed.log").readlines()[:-1])):
+        if kind == "put":
+            printed.add(rest[0])
+        while kind == "complete" and due and due[-1][0] < datetime.fromisoformat(rest[0].replace("Z", "+00:00")).timestamp() * 1e6:
+            missed += {due.pop()[1]} - printed
+            judged += 1
+    r.expect("D143", not missed, "all that was acknowledged before a stated time has been printed", (len(missed), missed[:3]))
+    r.notes.append(f"{judged} puts were due")
+    r.need(judged > 200, "too few puts were due")
+
+
 def faults_of_lookup(found: list[str], is_whole: bool, stored: set[str], possible: set[str]) -> Iterator[str]:
     """What is wrong with a parcel's keys. Those that are `stored` were acknowledged, and only the `possible` may be there."""
     if is_whole and stored - set(found):
@@ -172,7 +200,7 @@ def move_the_index(r: Rig) -> None:
 def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
     forged = [key(2, 9, "P"), key(1, 8, "P")]
     r.need(len(list(faults_of_lookup(forged, True, {key(3, 1, "P")}, set()))) == 3, "the judge misses a forged fault")
-    done, wholes, olds = threading.Event(), [], list[int]()
+    done, wholes, olds, dues, acknowledged = threading.Event(), [], list[int](), list[int](), dict[str, int]()
 
     def track(name: str) -> None:
         """Has each of its parcels scanned at some depots, late too, and looks it up after each scan."""
@@ -191,6 +219,16 @@ def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
                 wholes.append(answer.returncode == 0)
                 if faults or answer.returncode not in (0, 3):
                     r.expect("D131", False, "a lookup is right, or says that it is partial", (parcel, faults, answer.stderr))
+                look_up_stale(parcel, {k: acknowledged.setdefault(k, now()) for k in stored}, possible)
+
+    def look_up_stale(parcel: str, stored: dict[str, int], possible: set[str]) -> None:
+        start, answer = now(), r.run("where", "--hex", parcel.encode().hex(), "--max-staleness=30s", "--timeout=1s", quiet=True)
+        stated = re.search(r"up to ([\d.]+) s before", answer.stderr)
+        due = {k for k, end in stored.items() if stated and end < start - (float(stated[1]) + 0.001) * 1e6}
+        faults = list(faults_of_lookup([line.split("\t")[0] for line in answer.stdout.splitlines()], True, due, possible))
+        if faults or (answer.returncode == 0 and not (stated and float(stated[1]) <= 30)):
+            r.expect("D131", False, "a stale lookup has all from before the time that it states", (parcel, faults, answer.stderr))
+        dues.append(len(due))
 
     def look_up_old() -> int:
         """Looks up the parcel of the import, which takes 375 pages, and gives the exit code."""
@@ -219,6 +257,7 @@ def parcels(r: Rig, disturb: Callable[[Rig], None]) -> None:
     for thread in threads:
         thread.join()
     r.notes.append(f"lookups: {sum(wholes)} whole, {len(wholes) - sum(wholes)} partial or refused")
+    r.notes.append(f"stale lookups: {len(dues)}, which had to show {sum(dues)} scans")
     r.notes.append(f"lookups of `old` meanwhile: {olds.count(0)} whole, {olds.count(3)} partial or refused")
     caught_up = r.run("set", "parcel-index", "on")
     r.expect("D131", "complete" in caught_up.stderr, "the index catches up once the faults are over", caught_up.stderr[-300:])

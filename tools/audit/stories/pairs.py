@@ -134,7 +134,7 @@ class Onlookers:
         for point in random.sample(self.points[:-1], min(most - 1, len(self.points) - 1)) + self.points[-1:]:
             for table in self.tables:
                 keys = ["--merge", f"--from={SERIES}", f"--to={SERIES + 100}"] * (table == "default")
-                done = r.run("restore", "chain", f"--at={point.at}", f"--table={table}", *keys)
+                done = r.run("restore", "chain", f"--at={point.at}", f"--table={table}", *keys, *["--partial"] * (not point.is_one_moment))
                 r.expect("D144", done.returncode == 0, "a table is restored", done.stderr[-300:])
                 self.judge("D127 D144", "a point has the records of its moment", table, scan(r, table) or {}, point.start, point.end, point.is_one_moment)
                 r.run(*(["delete", *own_keys(table)] if table == "default" else ["table", "drop", table]), "--yes")

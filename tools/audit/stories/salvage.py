@@ -32,8 +32,10 @@ def loss_command(r):
     return commands[0].split()
 
 
-def bring_back_remains(r, may_be_none=False):
-    """Saves what `status` says that machines keep, and merges it. Every acknowledged key must then be there."""
+def bring_back_remains(r, may_be_none=False, lost_last=()):
+    """Saves what `status` says that machines keep, and merges it. Every acknowledged key must then be there.
+
+    As the manual says, `--doubtful replace` begins with the latest backups, which are those of the groups in `lost_last`."""
     r.read_all()
     wanted = acknowledged_keys(r)
     lacking = wanted - dict(rows_of(r, "before.rows")).keys()
@@ -47,7 +49,7 @@ def bring_back_remains(r, may_be_none=False):
     outdated = outdated_keys(r, dict(rows_of(r, "merged.rows")))
     r.expect("D69", outdated <= listed, "merges leave no key outdated that they do not list", sorted(outdated - listed)[:5])
     r.notes.append(f"the merges left {len(outdated):,} keys outdated, and listed {len(listed):,}")
-    for backup, merged in merges.items():
+    for backup, merged in sorted(merges.items(), key=lambda item: not any(f"group-{group}-" in item[0] for group in lost_last)):
         r.expect("D69", merged.returncode == int("In doubt" in merged.stdout), "a merge exits with 1 just if it lists keys", merged.stderr)
         if merged.returncode:
             merged = r.run("restore", backup, "--merge", "--partial", "--doubtful=replace")
@@ -94,7 +96,7 @@ def remains(r, moving):
         for i in lost:
             jolt(r, kinds=["kill", "reboot", "stop"], i=i)
             r.settle()
-    bring_back_remains(r, may_be_none=moving)  # The recorded keys may just have left the group.
+    bring_back_remains(r, may_be_none=moving, lost_last=command[2].split(","))  # The recorded keys may just have left the group.
 
 
 story(110, safe="D54 D55 D58", name="remains")(lambda r: remains(r, moving=False))

@@ -9,7 +9,7 @@ from ._arguments import unsigned
 from ._errors import ConditionFailed, Error, Incomplete, Invalid
 from ._handle import Handle
 from ._key import Key
-from ._native import Items
+from ._scans import Scan
 
 AnyKey = TypeVar("AnyKey", bound=bytes)
 
@@ -19,10 +19,6 @@ class Entry(NamedTuple):
 
     value: bytes
     revision: int
-
-
-class Scan(Items[tuple[Key, bytes]]):
-    """Keys and their values. After an error or a signal it has skipped nothing, and iterating again tries from the same place."""
 
 
 async def get(client: Handle, key: bytes) -> bytes | None:
@@ -42,13 +38,23 @@ async def get_many(client: Handle, keys: Iterable[bytes]) -> list[bytes | None]:
 
 
 def scan(
-    client: Handle, start: bytes = b"", end: bytes | None = None, *, reverse: bool = False, limit: int | None = None
+    client: Handle,
+    start: bytes = b"",
+    end: bytes | None = None,
+    *,
+    reverse: bool = False,
+    limit: int | None = None,
+    filter: str | None = None,
+    keys_only: bool = False,
 ) -> Scan:
     """The keys from `start` up to but not including `end`, in order, with their values.
 
     Each comes at most once, and none is missed that was acknowledged before the scan began. It is no snapshot.
+    With a `filter`, such as `parcel ^= 1Z and .belt >= 4`, the machines send only the records that pass it. Put text that you
+    have not written yourself into it with `json.dumps`. With `keys_only`, every value is empty.
     """
-    return Scan(client._core.scan(start, end, reverse, None if limit is None else unsigned("a limit", limit)))
+    most = None if limit is None else unsigned("a limit", limit)
+    return Scan(client._core.scan(start, end, reverse, most, (filter, keys_only)))
 
 
 async def put(client: Handle, key: bytes, value: bytes, *, if_absent: bool = False, if_revision: int | None = None) -> int:

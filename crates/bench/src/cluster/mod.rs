@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
-use rightlink_client::{Binding, Table};
+use rightlink_client::{Binding, LoadedDepots, Table};
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, Effect, Flow, Lane, Room, Router};
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{Address, FailureKind, Op, Reason, Scope, TableId};
+use rightlink_wire::{Address, FailureKind, Op, Outcome, Reason, Scope, TableId};
 
 use self::links::{Links, News, Owner};
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
@@ -46,6 +46,8 @@ struct Client {
     router: Router<Ticket>,
     alarm: Time,
     stirred: bool,
+    /// See [`Where::known_terms`](rightlink_wire::Where::known_terms).
+    known_terms: u64,
 }
 
 impl ClusterDriver {
@@ -60,6 +62,7 @@ impl ClusterDriver {
             router: Router::new(fastrand::u64(..), &machines),
             alarm: Time::NEVER,
             stirred: false,
+            known_terms: 0,
         };
         Ok(ClusterDriver {
             epoch: Instant::now(),
@@ -157,7 +160,14 @@ impl ClusterDriver {
     ) {
         let owner = |connection| Owner { client, connection };
         let (connection, outcome) = match effect {
-            Effect::Done(ticket, done) => return completions.push(self.translate(ticket, done)),
+            Effect::Done(ticket, done) => {
+                if let Ok(Outcome::Whereabouts(page)) = &done.result
+                    && page.terms != 0
+                {
+                    self.clients[client].known_terms = page.terms;
+                }
+                return completions.push(self.translate(ticket, done));
+            }
             Effect::Close(connection) => return self.drop_link(now, owner(connection)),
             Effect::Connect(connection, address) => {
                 // If nothing is idle, the dial goes ahead and uses up a spare file.
@@ -273,6 +283,9 @@ fn classify(cause: &client::Cause) -> Cause {
 impl Driver for ClusterDriver {
     fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, mut op: Op) {
         self.table.iter().for_each(|&(table, _)| op.enter(table));
+        if let Op::Where(request) = &mut op {
+            request.known_terms = self.clients[client].known_terms;
+        }
         let now = self.time(now);
         let deadline = now + self.timeout;
         self.stir(client).router.submit(now, op, deadline, ticket);
@@ -281,6 +294,18 @@ impl Driver for ClusterDriver {
     fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
         let keys = self.table.as_ref().map(|(table, _)| table.in_tree(&keys)).unwrap_or(keys);
         self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
+        true
+    }
+
+    fn place_edges(&mut self, now: Instant, client: usize, ticket: Ticket, loaded: LoadedDepots) -> bool {
+        let mut depots = loaded.into_largest();
+        if depots.is_empty() {
+            return false;
+        }
+        if let Some((table, _)) = &self.table {
+            depots.iter_mut().for_each(|depot| depot.last_key = table.key(&depot.last_key)[..].into());
+        }
+        self.submit(now, client, ticket, Op::from(&AdminRequest::PlaceEdges(depots)));
         true
     }
 

@@ -5,8 +5,9 @@
 //! overwrites came last it cannot tell; that is for `rightlink-history`.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use rightlink_wire::{Op, Outcome, Page, Scan};
+use rightlink_wire::{Op, Outcome, PREFIX_BYTES, Page, Scan, Whereabouts};
 
 use super::depot::{Depot, Slot};
 use super::record::{Edition, Key, show};
@@ -20,13 +21,18 @@ pub struct Check {
 
 pub enum Progress {
     Done,
-    /// The page was short. Send this, and judge its answer with the same check.
+    /// The page was short, or had a gap. Send this, and judge its answer with the same check.
     Continue(Op),
 }
 
 enum Answer {
-    Written { slot: Slot, edition: Edition },
+    Written {
+        slot: Slot,
+        edition: Edition,
+    },
     Value(Expected),
+    /// It was due so long after the start of the run.
+    Whereabouts(Expected, Duration),
     Rows(Box<RowsCheck>),
 }
 
@@ -90,6 +96,10 @@ impl Check {
         Check { depot, answer: Answer::Value(expected) }
     }
 
+    pub(super) fn whereabouts(depot: usize, expected: Expected, after_start: Duration) -> Check {
+        Check { depot, answer: Answer::Whereabouts(expected, after_start) }
+    }
+
     pub(super) fn rows(index: usize, depot: &Depot, slots: Range<Slot>, scan: Scan) -> Check {
         let known = (slots.start.word()..=slots.end.word()).map(|word| Known::now(depot, word)).collect();
         let rows = RowsCheck { scan, first: slots.start, slots, known, awaited: None };
@@ -99,7 +109,7 @@ impl Check {
     pub fn kind(&self) -> Kind {
         match self.answer {
             Answer::Written { .. } => Kind::Insert,
-            Answer::Value(_) => Kind::Lookup,
+            Answer::Value(_) | Answer::Whereabouts(..) => Kind::Lookup,
             Answer::Rows(_) => Kind::Scan,
         }
     }
@@ -129,6 +139,13 @@ impl Check {
             (Answer::Value(expected), Outcome::Value(value)) => {
                 expected.judge(workload, value.as_deref()).map_err(|wrong| format!("lookup: {wrong}"))?;
             }
+            (Answer::Whereabouts(expected, _), Outcome::Whereabouts(page)) if page.gap.is_some() => {
+                return Ok(Progress::Continue(workload.where_op(expected.key)));
+            }
+            (Answer::Whereabouts(expected, after_start), Outcome::Whereabouts(page)) => {
+                let verdict = expected.judge_whereabouts(workload, page, *after_start);
+                verdict.map_err(|wrong| format!("lookup by parcel: {wrong}"))?;
+            }
             (Answer::Rows(rows), Outcome::Page(page)) => {
                 let progress = rows.judge(workload, depot, page);
                 return progress.map_err(|wrong| format!("scan from {}: {wrong}", show(&rows.scan.from)));
@@ -140,6 +157,26 @@ impl Check {
 }
 
 impl Expected {
+    /// The times of acknowledgements are not kept, so a stale answer need only have what was there before the run.
+    fn judge_whereabouts(
+        &self,
+        workload: &Workload,
+        page: &Whereabouts,
+        after_start: Duration,
+    ) -> Result<(), String> {
+        let staleness = page.staleness.unwrap_or_default();
+        if staleness > workload.traffic.max_staleness {
+            return Err(format!("the answer is {staleness:?} behind, and has no gap"));
+        }
+        let is_foreign = |key: &[u8]| key.get(PREFIX_BYTES..) != Some(&self.key.0[PREFIX_BYTES..]);
+        if let Some((key, _)) = page.scans.iter().find(|(key, _)| is_foreign(key)) {
+            return Err(format!("{} is of another parcel", show(key)));
+        }
+        let value = page.scans.iter().find(|(key, _)| *key == self.key.0).map(|(_, value)| value);
+        let is_due = staleness.is_zero() || (self.known == Fate::Preloaded && staleness <= after_start);
+        if value.is_some() || is_due { self.judge(workload, value) } else { Ok(()) }
+    }
+
     fn judge(&self, workload: &Workload, value: Option<&[u8]>) -> Result<(), String> {
         let is_ours = |edition: Edition| edition.0 >> 32 == u64::from(workload.signature);
         let problem = match (value.map(|value| self.key.edition_of(value)), self.known) {

@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_wire::{Op, Scan, Write};
+use rightlink_wire::{Op, PREFIX_BYTES, Scan, Where, Write};
 
 use crate::args::{Args, CoolDown, Traffic};
 pub use check::{Check, Progress};
@@ -227,6 +227,9 @@ impl Workload {
         match kind {
             Kind::Scan if rng.f64() < self.traffic.long_scans => self.scan(index, target, LONG_SCAN_ROWS),
             Kind::Scan => self.scan(index, target, SHORT_SCAN_ROWS),
+            _ if self.traffic.by_parcel > 0.0 && rng.f64() < self.traffic.by_parcel => {
+                self.where_is(index, target, self.due_at(scanner, Pending(slot)))
+            }
             _ => self.get_overdue(index, slot, &mut rng).unwrap_or_else(|| self.get(index, target)),
         }
     }
@@ -285,6 +288,18 @@ impl Workload {
         let (key, _) = self.depots[depot].key(slot, &self.traffic);
         let expected = Expected { key, known: Known::now(&self.depots[depot], slot.word()).of(slot) };
         Task { op: Op::Get { key: key.to_bytes() }, check: Check::value(depot, expected) }
+    }
+
+    /// Looks a record up by its parcel, so long `after_start`. Each invented parcel has one scan.
+    fn where_is(&self, depot: usize, slot: Slot, after_start: Duration) -> Task {
+        let (key, _) = self.depots[depot].key(slot, &self.traffic);
+        let expected = Expected { key, known: Known::now(&self.depots[depot], slot.word()).of(slot) };
+        Task { op: self.where_op(key), check: Check::whereabouts(depot, expected, after_start) }
+    }
+
+    fn where_op(&self, key: record::Key) -> Op {
+        let (parcel, max_staleness) = (key.to_bytes().slice(PREFIX_BYTES..), self.traffic.max_staleness);
+        Op::Where(Box::new(Where { parcel, max_staleness, ..Where::default() }))
     }
 
     /// Now and then, a lookup of a record that must have expired.

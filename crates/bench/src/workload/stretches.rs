@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use rightlink_client::LoadedDepots;
 use rightlink_tree::Fences;
 
 use super::depot::{Depot, MARKED_PAST, Slot};
@@ -47,6 +48,15 @@ impl Workload {
                 ),
             }
         })
+    }
+
+    /// The depots of the whole preload.
+    pub fn loaded_depots(&self) -> LoadedDepots {
+        let mut loaded = LoadedDepots::default();
+        for depot in self.depots.iter().filter(|depot| depot.past.slots > 0) {
+            loaded.note(&depot.key(Slot(Slot::NOW.0 - 1), &self.traffic).0.0, depot.past.slots);
+        }
+        loaded
     }
 
     /// This shard's part of some scans, evenly spaced, that cover `share` of the preload.

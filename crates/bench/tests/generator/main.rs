@@ -3,6 +3,7 @@
 mod sockets;
 mod store;
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rightlink_bench::{Args, Cause};
@@ -42,6 +43,18 @@ fn every_kind_of_wrong_answer_is_seen() {
             });
         }
     });
+}
+
+#[test]
+fn a_lookup_by_parcel_may_lack_only_what_its_staleness_excuses() {
+    let wrong = |bug, staleness| {
+        let run = "--rate 2000 --duration 300ms --preload 200 --mix 0/100/0 --by-parcel 1 --max-staleness";
+        let report = Store::with(bug).bench(&format!("{run} {staleness}"));
+        assert_eq!((report.overall.worst.operations, report.overall.worst.errors), (600, 0));
+        report.wrong_answers
+    };
+    assert_eq!([wrong(Bug::Gap, "0s"), wrong(Bug::MissKey, "1h")], [0, 0]);
+    assert!((1..wrong(Bug::MissKey, "0s")).contains(&wrong(Bug::MissKey, "200ms")));
 }
 
 #[test]
@@ -172,6 +185,7 @@ fn shards_add_up_to_one_run() {
     }
     assert_eq!(whole.snapshot().len(), 70_000);
     assert!(whole.snapshot() == sharded.snapshot());
+    assert_eq!([&whole, &sharded].map(|store| store.placings.load(Ordering::Relaxed)), [1, 1]);
 
     let files = [0, 1].map(|shard| {
         let file = dir.path().join(shard.to_string()).display().to_string();

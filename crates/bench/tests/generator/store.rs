@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_bench::{Args, Cause, Completion, Driver, Failed, Report, Ticket, run_with};
+use rightlink_client::LoadedDepots;
 use rightlink_tree::RowsBuilder;
-use rightlink_wire::{Op, Outcome, Page, Scan, Write};
+use rightlink_wire::{Op, Outcome, PREFIX_BYTES, Page, Scan, Whereabouts, Write};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 /// So that scans of 20 rows have to be resumed.
@@ -28,7 +30,8 @@ pub enum Bug {
     EndScanEarly,
     CursorSkips,
     RowBeforeBound,
-    /// These three are no wrong answers.
+    /// These four are no wrong answers.
+    Gap,
     Refuse,
     /// Says that the outcome is unknown, and carries out every other such request.
     Doubt,
@@ -39,6 +42,8 @@ pub enum Bug {
 pub struct Store {
     pub records: Arc<Mutex<BTreeMap<Bytes, Bytes>>>,
     pub bug: Option<Bug>,
+    /// How often it has been asked to place edges.
+    pub placings: Arc<AtomicUsize>,
 }
 
 struct Connection {
@@ -84,6 +89,21 @@ impl Store {
                 (_, value) => value,
             }),
             Op::Scan(scan) => Outcome::Page(page(&records, &scan, bug)),
+            Op::Where(request) => {
+                let (mut scans, misses) =
+                    (RowsBuilder::default(), matches!(bug, Some(Bug::MissKey | Bug::Gap)));
+                let found =
+                    records.iter().filter(|(key, _)| !misses && key[PREFIX_BYTES..] == request.parcel);
+                found.for_each(|(key, value)| scans.push(key, value));
+                let (gap, staleness) =
+                    ((bug == Some(Bug::Gap)).then(Default::default), Some(request.max_staleness));
+                Outcome::Whereabouts(Box::new(Whereabouts {
+                    scans: scans.finish(),
+                    gap,
+                    staleness,
+                    ..Default::default()
+                }))
+            }
             _ => unreachable!("the generator sent {op:?}"),
         }
     }
@@ -128,6 +148,11 @@ impl Driver for Connection {
             bug => Ok(self.store.serve(op, bug)),
         };
         self.answers.push(Completion { ticket, result, hops: 1, root_restarts: 0, group: None });
+    }
+
+    fn place_edges(&mut self, _: Instant, _: usize, _: Ticket, _: LoadedDepots) -> bool {
+        self.store.placings.fetch_add(1, Ordering::Relaxed);
+        false
     }
 
     fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>) {

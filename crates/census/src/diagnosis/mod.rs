@@ -10,6 +10,7 @@ mod notes;
 mod partition;
 mod proofs;
 mod quorum;
+mod reboots;
 mod receipts;
 mod remains;
 mod repairs;
@@ -23,13 +24,14 @@ use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
-use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
+use rightlink_protocol::{MachineId, RIVAL_HISTORIES, Symptom};
 use rightlink_tree::{Fences, RangeSet};
 
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::{Copies, LostLeaves};
 pub use self::notes::{notes, past_losses};
 pub use self::quorum::held_up_electorate;
+pub use self::reboots::{TIME_TO_SYNC, machines_named, obstacles_to_reboot, try_disks};
 pub use self::remains::{last_copies_on, unsalvaged};
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, distinct, list};
@@ -76,6 +78,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
     problems.extend(short_of_memory(census));
     problems.extend(health::faulty_disks(census));
+    problems.extend(census.site_problem());
     problems.extend(expiry::stopped(census));
     problems.extend(expiry::held(census));
     problems.extend(expiry::lapsed_holds(census));
@@ -356,6 +359,14 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
     let address = census.address(status.machine);
     let full = status.disk_full.then(|| format!("The disk of {address} is full. Free some space there."));
     let damaged = (status.damaged_pages > 0).then(|| {
+        // A page whose read takes seconds is given up like one whose read has failed, and the status counts both.
+        if status.disk_slow || matches!(status.probation, Some((Symptom::SlowDisk, _))) {
+            let pages = count(status.damaged_pages, "page");
+            return format!(
+                "{address} has been unable to read {pages}, not served and awaiting repair from a peer. Its disk is slow, \
+                 which may be the only cause. Check its disk."
+            );
+        }
         let pages = count(status.damaged_pages, "damaged page");
         format!("{address} has {pages}, not served and awaiting repair from a peer. Check its disk.")
     });

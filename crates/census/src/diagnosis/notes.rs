@@ -1,6 +1,6 @@
 //! What an operator should know about a cluster, although nothing is wrong with it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_client::ScanKey;
 use rightlink_protocol::Format;
@@ -10,6 +10,10 @@ use rightlink_protocol::storage::WatermarkPlace;
 use super::{addresses, health};
 use crate::Census;
 use crate::words::{count, distinct, list};
+
+/// The share of their capacity that the machines must have to spare, in percent, for each whole cluster that they are to replace.
+/// Survivors already do a follower's part of the work, so a third of the machines takes 18%. `journal/returns.md` has the runs.
+const SPARE_PERCENT: usize = 55;
 
 /// Names the machines whose setup protects less than it could, that have had a twin or that are on probation.
 /// A healthy cluster may have such notes.
@@ -42,6 +46,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(super::remains::set_aside_note(census))
         .chain(crowded_domains(census))
         .chain(overload(census))
+        .chain(no_room_for_loss(census))
         .chain(health::probations(census));
     distinct(notes)
 }
@@ -54,6 +59,26 @@ fn overload(census: &Census) -> Option<String> {
         "Overload: requests to {names} were refused in the last half minute. If that goes on, send less, or look at the \
          leaders' disks and processors."
     ))
+}
+
+/// Warns if the other machines could not take on the load of the largest zone, or where there are no three zones, of one machine.
+fn no_room_for_loss(census: &Census) -> Option<String> {
+    let (mut zones, mut total) = (BTreeMap::<&str, usize>::new(), 0);
+    for status in census.up() {
+        *zones.entry(&census.roster.machines.get(&status.machine)?.zone).or_default() += 1;
+        total += usize::from(status.ext.utilization_percent);
+    }
+    let machines: usize = zones.values().sum();
+    let (lost, name) =
+        if zones.len() >= REPLICAS { (*zones.values().max()?, "zone") } else { (1, "machine") };
+    let lacks_room = machines >= REPLICAS && total + SPARE_PERCENT * lost > 100 * machines;
+    lacks_room.then(|| {
+        format!(
+            "There is no room for the loss of a {name}, since the machines are {}% utilized. Requests would wait or be refused. \
+             Add machines or cores, or send less.",
+            total / machines
+        )
+    })
 }
 
 /// Names every range that may have lost writes in each of these recoveries. The latest is given last, and named first.

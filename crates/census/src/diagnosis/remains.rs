@@ -60,8 +60,8 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
         (!groups.is_empty()).then(|| {
             format!(
                 "{} keeps what is left of {} ({}), with about {}. No live group is known to have all of that, so it may \
-                 hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
-                 place of --save DIR: {}",
+                 be of another history, or hold acknowledged writes that the cluster lacks. Do not empty its directory. \
+                 Save it for `restore`, or give it up with --discard in place of --save DIR: {}",
                 census.address(status.machine),
                 count(groups.len(), if groups.iter().copied().all(is_stash) { "stashed replica" } else { "removed group" }),
                 list(&groups),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use indicatif::HumanBytes;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ProofStatus;
-use rightlink_protocol::roster::{Stage, is_roster_group};
+use rightlink_protocol::roster::{MachineEntry, Stage, is_roster_group};
 
 use super::addresses;
 use crate::words::{count, list};
@@ -72,7 +72,11 @@ fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<Str
     let (group, silent_for) = seated.filter_map(|group| Some((group, group.silence_of(machine)?))).next()?;
     let repair_after = roster.settings.repair_after;
     Some(if !roster.has_successor(group.id, machine) {
-        format!("There is no spare machine to stand in for {address}. Bring it back, or add one.")
+        let is_spare = |(&id, entry): (&MachineId, &MachineEntry)| {
+            entry.is_usable() && !group.members.iter().any(|&member| roster.share_a_node(member, id))
+        };
+        let lack = if roster.machines.iter().any(is_spare) { " with the room" } else { "" };
+        format!("There is no spare machine{lack} to stand in for {address}. Bring it back, or add one.")
     } else if !census.roster_is_serving() {
         format!("{address} cannot be replaced while the roster's group is not serving.")
     } else {

@@ -360,6 +360,23 @@ fn the_operator_chooses_between_two_histories_unless_one_is_kept_already() {
 }
 
 #[test]
+fn pages_that_a_slow_disk_has_not_read_are_not_called_damaged() {
+    let said = |disk_slow: bool, symptom: Option<Symptom>| {
+        let mut census = census([PROVEN, PROVEN, PROVEN], true);
+        let Some(Presence::Up(status)) = census.machines.get_mut(&MEMBERS[2]) else { unreachable!() };
+        (status.damaged_pages, status.disk_slow) = (33, disk_slow);
+        status.probation = symptom.map(|symptom| (symptom, Default::default()));
+        problems(&census).join("\n")
+    };
+    for text in [said(true, None), said(false, Some(Symptom::SlowDisk))] {
+        assert!(text.contains("unable to read 33 pages") && !text.contains("damaged"), "{text}");
+    }
+    for text in [said(false, None), said(false, Some(Symptom::FailingReads))] {
+        assert!(text.contains("33 damaged pages"), "{text}");
+    }
+}
+
+#[test]
 fn a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group() {
     let said = |keeps_remains: bool| {
         let look = || {
@@ -465,4 +482,21 @@ fn a_copy_that_fetches_changed_leaves_again_is_not_called_complete() {
         let lines = activities(&census).join("\n");
         assert!(lines.contains(said), "{lines}");
     }
+}
+
+#[test]
+fn a_load_that_two_machines_could_not_carry_is_noted() {
+    let notes_at = |percents: [u8; 3], zones: [&str; 3]| {
+        let mut census = census([PROVEN, PROVEN, PROVEN], true);
+        for (presence, percent) in census.machines.values_mut().zip(percents) {
+            let Presence::Up(status) = presence else { unreachable!("all are up") };
+            status.ext.utilization_percent = percent;
+        }
+        census.roster.machines.values_mut().zip(zones).for_each(|(entry, zone)| entry.zone = zone.into());
+        notes(&census).join("\n")
+    };
+    assert!(!notes_at([99, 70, 70], ["a", "b", "c"]).contains("no room"));
+    let said = notes_at([85, 85, 85], ["a", "b", "c"]);
+    assert!(said.contains("no room for the loss of a zone") && said.contains("85% utilized"), "{said}");
+    assert!(notes_at([85, 85, 85], [""; 3]).contains("no room for the loss of a machine"));
 }

@@ -8,18 +8,19 @@ use rightlink_census::Fleet;
 use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::recovery::{
     Action, Doubt, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
 };
 use rightlink_protocol::roster::is_roster_group;
+use rightlink_protocol::roster::{Catalogue, Roster};
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use crate::clocks::{LONGEST_WAIT, await_clocks};
 use crate::failure::{Exit, Result};
-use crate::notation::Notation;
+use crate::notation::{Notation, show_stored_key};
 use crate::output::{self, count, list, note};
 use crate::wait;
 
@@ -89,6 +90,8 @@ pub async fn require_this_release(
 pub struct Driver {
     procedure: Procedure,
     began: Instant,
+    /// The machines whose replicas are being read.
+    survivors: Vec<Address>,
     /// From then on, every machine that is asked is expected to answer.
     pub has_plan: bool,
     /// What the operator is told if the run fails after it has changed something.
@@ -99,7 +102,17 @@ impl Driver {
     pub fn new(procedure: Procedure) -> Driver {
         let if_unfinished =
             "The recovery is not finished. Run the command that `rightlink status` now gives.".into();
-        Driver { procedure, began: Instant::now(), has_plan: false, if_unfinished }
+        Driver { procedure, began: Instant::now(), survivors: Vec::new(), has_plan: false, if_unfinished }
+    }
+
+    /// Returns the newest roster that a survivor has.
+    async fn roster(&self, fleet: &Fleet) -> Option<Box<Roster>> {
+        let replies = fleet.probe_all(&self.survivors, &AdminRequest::Roster).await;
+        let rosters = replies.into_iter().filter_map(|reply| match reply {
+            Ok(AdminReply::Roster(roster)) => Some(roster),
+            _ => None,
+        });
+        rosters.max_by_key(|roster| roster.edition)
     }
 
     /// Runs the procedure to its end.
@@ -133,10 +146,15 @@ impl Driver {
                     if let Err(reason) = require_this_release("a salvage", &machines, fleet).await {
                         break if has_begun { Failure::Unfinished(reason) } else { Failure::Refused(reason) };
                     }
+                    self.survivors = machines;
                 }
                 Action::Tell(progress) => {
                     self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
-                    tell(&progress)?;
+                    let roster = match progress {
+                        Progress::InDoubt(_) => self.roster(fleet).await,
+                        _ => None,
+                    };
+                    tell(&progress, roster.as_deref().map(Roster::tables))?;
                     return Ok(Some(progress));
                 }
                 Action::Finish(Ok(())) => return Ok(None),
@@ -154,12 +172,13 @@ impl Driver {
     }
 }
 
-fn tell(progress: &Progress) -> Result {
+fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
     match progress {
         Progress::InDoubt(doubts) => {
             for Doubt { key, written, before } in doubts {
                 output::line(describe_doubt(
                     key,
+                    tables,
                     [("keep", written.as_deref()), ("drop", before.as_deref())],
                 ))?;
             }
@@ -225,11 +244,11 @@ fn tell(progress: &Progress) -> Result {
 }
 
 /// Returns the line that lists a key in doubt, with the value that each choice would leave it.
-pub fn describe_doubt(key: &[u8], choices: [(&str, Option<&[u8]>); 2]) -> String {
+pub fn describe_doubt(key: &[u8], tables: Option<&Catalogue>, choices: [(&str, Option<&[u8]>); 2]) -> String {
     let show = |value| format!("\"{}\"", Notation::default().show_value(value));
     let [one, other] =
         choices.map(|(choice, value)| format!("{choice}: {}", value.map_or("no record".into(), show)));
-    format!("In doubt: {}  {one}  {other}", ScanKey::show_key(key))
+    format!("In doubt: {}  {one}  {other}", show_stored_key(key, tables))
 }
 
 fn show_plan(plan: &Plan) {

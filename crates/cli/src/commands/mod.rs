@@ -21,6 +21,7 @@ mod import;
 mod init;
 mod local;
 mod locate;
+mod may_reboot;
 mod move_leaves;
 mod node;
 mod proxy;
@@ -31,7 +32,9 @@ mod restore;
 mod rewind;
 mod scan;
 mod set;
+mod sidecar;
 mod snapshot;
+mod standby;
 mod status;
 mod table;
 mod upgrade;
@@ -93,7 +96,8 @@ pub enum Command {
     /// range stops there and says where to resume. It never skips.
     #[command(
         after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20\n\n\
-            One day of every depot:\n  rightlink scan --since 2027-01-02 --until 2027-01-03 --csv"
+            One day of every depot:\n  rightlink scan --since 2027-01-02 --until 2027-01-03 --csv\n\n\
+            The same from a backup, as Parquet:\n  rightlink scan --backup DIR --since 2027-01-02 --until 2027-01-03 --parquet > day.parquet"
     )]
     Scan(scan::Args),
     /// Print the number of records, in all or by depot and hour
@@ -144,6 +148,9 @@ pub enum Command {
     /// It first reads the whole backup, and changes nothing if any of it is damaged or missing, or if the cluster
     /// holds other records. If it is interrupted, the same command writes the rest.
     Restore(restore::Args),
+    /// Keep a second site current from the first one's backup, and have it take over
+    #[command(after_help = standby::EXAMPLE)]
+    Standby(standby::Args),
     /// Bring back the records that have been deleted since a snapshot
     ///
     /// It first counts what has changed, and asks. It leaves every record that has been written since, unless
@@ -158,6 +165,11 @@ pub enum Command {
     Locate(locate::Args),
     /// Show every machine, what is wrong, and what to do about it
     Status(status::Args),
+    /// Say whether a host or a zone may reboot now, and exit with 1 if not
+    ///
+    /// It may if every group would serve meanwhile, and would need no operator afterwards. The answer reserves nothing, so
+    /// ask for one reboot at a time.
+    MayReboot(may_reboot::Args),
     /// Print who deleted ranges, restored, changed settings or operated the cluster, oldest first
     ///
     /// Each act is recorded before it begins, so one that was then refused or interrupted is listed too. Every machine
@@ -210,6 +222,8 @@ pub enum Command {
     /// Print a script that makes a shell complete commands and flags
     #[command(after_help = "For this shell:\n  source <(rightlink completions bash)")]
     Completions(completions::Args),
+    /// Make the calls of a Go or a Java program. Their libraries start this themselves
+    Sidecar,
     /// Suspend one kind of background work on every machine
     #[command(hide = true)]
     Hold(hold::Args),
@@ -225,6 +239,7 @@ impl Command {
             Command::Local(args) => block_on(local::run(target, args)),
             Command::Node(args) => node::run(target, args),
             Command::Proxy(args) => proxy::run(target, args),
+            Command::Sidecar => block_on_threads(0, sidecar::run()),
             Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),
             Command::Table(args) => block_on(table::run(target, args)),
@@ -240,11 +255,13 @@ impl Command {
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),
+            Command::Standby(args) => standby::run(target, args),
             Command::Rewind(args) => block_on(rewind::run(target, args)),
             Command::Release(args) => block_on(release::run(target, args)),
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),
+            Command::MayReboot(args) => block_on(may_reboot::run(target, args)),
             Command::Audit(args) => block_on(audit::run(target, args)),
             Command::Check(args) => check::run(target, args),
             Command::Set(args) => block_on(set::run(target, args)),

@@ -46,10 +46,11 @@ pub struct Args {
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one, or a host
     #[arg(long, value_name = "Z", value_parser = settings::trimmed)]
     zone: Option<String>,
-    /// Memory for leaves, in MiB. The node takes up to 256 more. Give it 1024 for every 2 TB of records
+    /// Memory for leaves, in MiB. The node takes up to 256 more. Give it 1024 for every 2 TB of records. It is lowered to
+    /// fit the cgroup's limit
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
-    /// How many protocol threads to run. Each holds an equal share of the cluster's data, so a restart can raise the number
+    /// How many protocol threads to run. Each holds a part of the machine's data, so a restart can raise the number
     /// but not lower it [default: what the directory has; in a new cluster what suits the cores; else what the other nodes have]
     #[arg(long, value_name = "N", value_parser = shard_count())]
     shards: Option<u16>,
@@ -90,7 +91,8 @@ pub fn run(
         log_json,
     }: Args,
 ) -> Result {
-    let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
+    let zone = zone.unwrap_or_default();
+    let cache_mb = rightlink_server::largest_cache_mb().unwrap_or(usize::MAX).min(cache_mb as usize);
     let join = target.complete(&join)?;
     let mut options = Options {
         dir,

@@ -249,3 +249,49 @@ async fn an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_
     site.flood(900_000_000_000_000).await;
     site.assert_refused().await;
 }
+
+#[tokio::test]
+async fn a_backup_with_a_standby_outlasts_any_number_of_deletes_and_names_the_exception() {
+    let (site, standby) = (Site::new(Cluster::up(1, "")), Cluster::up(1, ""));
+    site.backup("--incremental").succeeds();
+    site.backup("--incremental").succeeds();
+    let _follower = Service::start(&mut standby.command(&format!("standby follow {}", site.path)));
+    until("the standby has the scan", || standby.run(&format!("get {SCAN} --timeout 1s")).code == Some(0))
+        .await;
+    site.expire(WITNESS).await;
+    site.backup("--incremental").succeeds();
+    site.cluster.run(&format!("delete {SCAN}")).succeeds();
+    site.flood(900_000_000_000_000).await;
+    site.cluster.run("put later v").succeeds();
+    let ran = site.backup("--incremental");
+    assert!(
+        ran.stderr.contains("goes on for its standby")
+            && ran.stdout.contains("The exception is scans dated before"),
+        "{ran:?}"
+    );
+    until("the standby is as the primary", || standby.run("scan").stdout == site.cluster.run("scan").stdout)
+        .await;
+}
+
+#[tokio::test]
+async fn dropping_old_records_leaves_none_in_any_file_and_keeps_later_points() {
+    const LATE: &str = "7/2000-06-01T00:00:00Z/p";
+    let site = Site::new(Cluster::up(1, ""));
+    site.backup("").succeeds();
+    let drop_before = |date: &str| rightlink(&format!("backup {} --drop-before {date}T00:00:00Z", site.path));
+    drop_before("2999-01-01").fails(2, "in the future");
+    drop_before("1999-01-01").succeeds();
+    for (key, value) in [(LATE, "Zq8secret"), ("text", "kept"), ("text", "latest")] {
+        site.cluster.run(&format!("put {key} {value}")).succeeds();
+        site.backup("--incremental").succeeds();
+    }
+    assert!(drop_before("2001-01-02").succeeds().contains("pruning 1 link"));
+    let has_secret =
+        |file: std::fs::DirEntry| std::fs::read(file.path()).unwrap().windows(9).any(|it| it == b"Zq8secret");
+    assert!(!std::fs::read_dir(&site.path).unwrap().flatten().any(has_secret));
+    site.backup("--incremental").succeeds();
+    assert!(
+        site.backup("--verify").succeeds().contains("dated before 2001-01-02T00:00:00Z have been dropped")
+    );
+    assert_eq!([LATE, SCAN, WITNESS, "text"].map(|key| site.restored(key)), ["", "", "v", "latest"]);
+}

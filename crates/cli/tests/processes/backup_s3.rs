@@ -111,3 +111,12 @@ async fn a_backup_of_many_increments_is_restored_from_a_bucket() {
     let records = source.run("scan").succeeds();
     until("all is restored", || target.run("scan").stdout == records).await;
 }
+
+#[tokio::test]
+async fn a_follower_says_which_request_it_is_waiting_for() {
+    let (bucket, cluster) = (MockBucket::start(), Cluster::up(1, ""));
+    let _trap = bucket.trap("PUT .part", crate::support::bucket::Fault::Status(503), usize::MAX);
+    let mut job =
+        crate::backup::Job::of(bucket.admit("job", cluster.command("backup --follow s3://scans/north")));
+    job.says("It has been writing s3://scans/north/").await;
+}

@@ -1,5 +1,6 @@
 //! Load and data spread by themselves, whether or not the load has edges. Only counts are judged.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -77,4 +78,34 @@ async fn a_single_edge_goes_round_the_machines() {
     assert_holds_exactly(&cluster, &load.finish().await).await;
     until_moves_stop(&cluster).await;
     assert!(is_even(&cluster, "bytes", 0.6, 1.3));
+}
+
+/// Starts three machines and runs `load` on them. Returns them if that leaves each leader two of the six depots' edges, in two groups.
+async fn evenly_loaded(load: impl Fn(&Cluster)) -> Option<Cluster> {
+    let cluster = Cluster::up(3, "--shards 1");
+    // Gossip must have told of the other groups.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    load(&cluster);
+    let (client, mut edges) = (cluster.client().await, BTreeMap::<_, BTreeSet<_>>::new());
+    for depot in 1..=6 {
+        let route = client.locate(key(depot)).await.unwrap().route;
+        edges.entry(route.leader).or_default().insert(route.group);
+    }
+    println!("The edges are in {edges:?}.");
+    edges.values().map(BTreeSet::len).eq([2, 2, 2]).then_some(cluster)
+}
+
+/// Without placing, these depots' edges are in one or two groups. Placing gives up after 1.5 s and avoids machines that seem unfit,
+/// so a busy computer can spoil a trial. The simulator's tests in `surges.rs` demand that the first one succeeds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_import_and_a_restore_leave_the_edges_of_their_depots_evenly_spread() {
+    let line =
+        |number: u32| format!("{},2026-03-01T08:00:00.{:06}Z,p,v\n", 1 + number / 20_000, number % 20_000);
+    let lines = String::from_iter((0..120_000).map(line));
+    let import = |cluster: &Cluster| drop(run(&mut cluster.command("import"), &lines).succeeds());
+    let first = eventually("an import spread them", async || evenly_loaded(import).await).await;
+    let backup = first.dir().join("backup");
+    first.run(&format!("backup {}", backup.display())).succeeds();
+    let restore = |cluster: &Cluster| drop(cluster.run(&format!("restore {}", backup.display())).succeeds());
+    eventually("a restore spread them", async || evenly_loaded(restore).await).await;
 }

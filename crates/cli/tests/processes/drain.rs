@@ -178,3 +178,19 @@ fn a_drain_that_loses_a_race_with_another_exits_as_refused() {
     codes.sort_unstable();
     assert_eq!(codes, [Some(0), Some(3)]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drains_that_begin_together_all_go_ahead_but_for_one_too_many() {
+    let cluster = Cluster::up(7, SMALL);
+    let begin = |node| {
+        cluster.command(&format!("drain {}", cluster.local.address(node))).stderr(Stdio::piped()).spawn()
+    };
+    let ended =
+        [2, 3, 4, 5, 6].map(|node| begin(node).unwrap()).map(|drain| drain.wait_with_output().unwrap());
+    let refusals = ended.iter().filter(|output| !output.status.success());
+    let refusals = Vec::from_iter(refusals.map(|output| String::from_utf8_lossy(&output.stderr)));
+    assert!(
+        matches!(&refusals[..], [only] if only.contains("2 working machines would be left")),
+        "{refusals:?}"
+    );
+}

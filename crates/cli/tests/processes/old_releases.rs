@@ -1,6 +1,6 @@
 //! The releases before the last. Their backups restore directly, and their directories come over by way of 49cb1986.
 //!
-//! The ignored tests need the program of 49cb1986 in `PREVIOUS_PROGRAM`. `tools/build-release` builds it.
+//! The ignored tests need the program of 49cb1986 in `PREVIOUS_PROGRAM`. `tools/release/build-release` builds it.
 
 use std::path::Path;
 use std::process::Command;

@@ -53,6 +53,24 @@ fn the_index_finds_old_and_new_scans_and_shows_nowhere() {
     cluster.run("check").succeeds();
 }
 
+#[test]
+fn in_format_9_the_index_needs_its_range_empty_and_gives_it_back() {
+    let cluster = Cluster::of_release(release::FORMAT_9);
+    let changes = format!("changes --hex --cursor {}", cluster.dir().join("cursor").display());
+    cluster.run("set parcel-index off").succeeds();
+    cluster.run(&format!("put --hex {RESERVED} 00")).succeeds();
+    cluster.run("set parcel-index on").fails(2, "there are records among them");
+    cluster.run(&format!("delete --hex {RESERVED}")).succeeds();
+    cluster.run("set parcel-index on").succeeds();
+    cluster.run(&format!("put --hex {RESERVED} 00")).fails(2, "reserved");
+    assert!(!cluster.run(&changes).succeeds().contains(RESERVED));
+
+    cluster.run("set parcel-index off").succeeds();
+    cluster.run(&format!("put --hex {RESERVED} 00")).succeeds();
+    assert!(cluster.run(&changes).succeeds().contains(RESERVED));
+    cluster.run("check").succeeds();
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn many_and_large_scans_of_a_long_id_come_in_order_and_their_entries_go_with_them() {
     let cluster = Cluster::up(1, "");

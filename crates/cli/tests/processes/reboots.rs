@@ -309,3 +309,43 @@ fn a_watermark_inside_the_data_directory_is_refused() {
         .fails(2, "inside the data directory");
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_script_may_reboot_a_zone_only_while_the_others_can_serve() {
+    let cluster = Cluster::up(6, &format!("{SMALL_NODES} --zones 3"));
+    let reboot = rebooter(&cluster).await;
+    let is_allowed =
+        |zone: &str| fetch(&cluster.local.address(5), &format!("/may-reboot?of={zone}")).unwrap().0 == 200;
+    until("a zone may reboot", || is_allowed("zone-0")).await;
+    // One slow sync is a reason to wait.
+    let consent = async || Some(cluster.run("may-reboot zone-0")).filter(|ran| ran.code != Some(1));
+    assert!(eventually("the command agrees", consent).await.succeeds().contains(&cluster.local.address(3)));
+    cluster.run("may-reboot zone-0 zone-1").fails(1, "Too few members would be left");
+    cluster.run("may-reboot zone-3").fails(2, "no machine has");
+    assert_eq!(fetch(&cluster.local.address(5), "/may-reboot?of=zone-3").unwrap().0, 400);
+    assert_eq!(fetch(&cluster.local.address(5), "/may-reboot").unwrap().0, 503, "all are on this host");
+
+    cluster.local.kill(&[0, 3]).unwrap();
+    assert!(!is_allowed("zone-1"));
+    until_serving(&cluster).await;
+    cluster.run("may-reboot zone-1").fails(1, &cluster.local.address(0));
+    [0, 3].into_iter().for_each(&reboot);
+    until("the next zone may reboot", || is_allowed("zone-1")).await;
+    cluster.local.kill(&[1, 4]).unwrap();
+    cluster.run("put key value").succeeds();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_makes_its_removed_mark_again() {
+    let cluster = Cluster::up(3, SMALL_NODES);
+    let marks = [1, 2, 3].map(|machine| rightlink_disk::mark_path(cluster.id(), MachineId(machine)).unwrap());
+    marks.iter().try_for_each(fs::remove_file).unwrap();
+    // A mark is made, locked and written, in that order.
+    until("the marks are back", || marks.iter().all(|mark| mark.metadata().is_ok_and(|it| it.len() > 0)))
+        .await;
+    assert!(fs::File::open(&marks[0]).unwrap().try_lock().is_err(), "a second process could take the mark");
+    cluster.local.kill(&[2]).unwrap();
+    cluster.local.stop(&[1]).unwrap();
+    cluster.local_command("start --node 1").succeeds();
+    until_serving(&cluster).await;
+}

@@ -1,4 +1,4 @@
-//! `rightlink upgrade`, and the files of the last release. `tools/rolling-upgrade` runs that release itself.
+//! `rightlink upgrade`, and the files of the last release. `tools/release/rolling-upgrade` runs that release itself.
 
 use std::io::{Read, Write};
 use std::net::TcpListener;

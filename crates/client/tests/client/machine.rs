@@ -84,8 +84,13 @@ impl Machine {
         let mut response = Response::plain(request.id, state.execute(request.op));
         response.stamp = Some(Stamp(1));
         let leader = Address::from(state.leader.as_deref().unwrap_or(&self.address));
-        let route =
-            Route { fences: Fences::all(), group: GroupId(1), replicas: vec![leader.clone()], leader };
+        let route = Route {
+            neighbours: Vec::new(),
+            fences: Fences::all(),
+            group: GroupId(1),
+            replicas: vec![leader.clone()],
+            leader,
+        };
         if request.group.is_none() || matches!(response.outcome, Outcome::Located { .. }) {
             response.route = Some(Box::new(route));
         }
@@ -122,7 +127,8 @@ impl State {
             | Write::Reserve { .. }
             | Write::Conditional(_)
             | Write::Fill(_)
-            | Write::Atomic(_) => {
+            | Write::Atomic(_)
+            | Write::Mirror(_) => {
                 unreachable!("no test sends one")
             }
             Write::Delete { key } => drop(self.records.remove(&key)),

@@ -89,8 +89,8 @@ async fn scans_follow_cursors_both_ways_up_to_their_limit() {
     assert_eq!(scan(&client, ScanRange::default()).await, [0, 1, 2, 3, 5, 6, 7, 8, 9]);
     assert_eq!(scan(&client, ScanRange::default().reversed().limit(7)).await, [9, 8, 7, 6, 5, 3, 2]);
     assert_eq!(scan(&client, ScanRange::between(key(2), key(8)).reversed()).await, [7, 6, 5, 3, 2]);
-    assert_eq!(scan(&client, ScanRange::between(key(8), key(2))).await, []);
-    assert_eq!(scan(&client, ScanRange::default().limit(0)).await, []);
+    assert_eq!(scan(&client, ScanRange::between(key(8), key(2))).await, [0; 0]);
+    assert_eq!(scan(&client, ScanRange::default().limit(0)).await, [0; 0]);
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@
 //! machine themselves, so that what they report does not depend on any one.
 
 mod counters;
+mod loaded;
 pub mod merge;
 mod naming;
 mod nodes;
@@ -19,10 +20,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Revision};
-use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
+use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome, Turn};
 use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
+pub use self::loaded::{LoadedDepot, LoadedDepots, MOST_LOADED_DEPOTS};
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{
     ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
@@ -170,6 +172,20 @@ pub enum AdminRequest {
     /// Has the parcel index drop its entry for this key, unless the key has a record. It is `Done` once the entry has gone.
     /// Any machine will do. Needs format 10.
     Unindex(Key),
+    /// A bulk load has ended, and the right edges of its depots are to be spread by their sizes. It is `Done` once they have moved,
+    /// or after a second or two. Any machine will do. It does nothing before format 10.
+    PlaceEdges(Vec<LoadedDepot>),
+    /// Gives an idle log something to sync, so that the machine's status soon shows whether its disk has hung. Needs format 10.
+    TryDisk,
+    /// The roster, for a machine that has restarted. It fails as busy while that machine's removal is not on the disk. Needs format 10.
+    RosterFor(MachineId),
+    /// Whether this cluster is the primary, by this machine's copy of the roster. Any machine will do, and any role may ask.
+    Site,
+    /// Changes the site's state, if this is still its turn. Any machine will do. This and the next need format 10.
+    ChangeSite(Turn, Box<crate::roster::SiteChange>),
+    /// Opens a snapshot of the present records of these keys, even in a standby, once their groups have logged this turn. It is
+    /// answered with [`Outcome::Snapshots`]. Any machine will do.
+    OpenInTurn(Turn, Fences),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -274,6 +290,7 @@ pub enum AdminReply {
     RevokedAtFounding(BTreeSet<String>),
     Tables(Vec<crate::roster::Table>),
     Purge(PurgeProgress),
+    Site(crate::roster::SiteStatus),
 }
 
 /// Where a group's revisions stand.
@@ -298,6 +315,10 @@ impl AdminRequest {
                 | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
                 | AdminRequest::Tables(_)
+                | AdminRequest::TryDisk
+                | AdminRequest::RosterFor(_)
+                | AdminRequest::Site
+                | AdminRequest::OpenInTurn(..)
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }
@@ -322,11 +343,13 @@ impl AdminRequest {
                     | Callers
                     | Join(_)
                     | Scatter(_)
+                    | AdminRequest::PlaceEdges(_)
                     | NoteBackup(_)
                     | AdminRequest::PlaceHold { .. }
                     | Announce { .. }
                     | AdminRequest::Purge(_)
                     | AdminRequest::Unindex(_)
+                    | AdminRequest::ChangeSite(..)
                     | AdminRequest::RaiseRevisions { .. }
                     | AdminRequest::RaiseRevisionBase { .. }
             )

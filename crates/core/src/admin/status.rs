@@ -85,6 +85,8 @@ extension! {
         30 => pub missing_mark: Option<String>,
         /// Some of its clients' requests have been refused for overload in the last half minute.
         31 => pub has_met_overload: bool,
+        /// How much of its capacity for requests it has lately used. This overstates a light load.
+        32 => pub utilization_percent: u8,
         /// An operator has suspended its handoffs, merges and expiries.
         59 => pub holds_moves: bool,
         /// It has yet to fetch and sync the audit trail since its start, so no other machine should be replaced.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
 use crate::admin::{AdminRequest, Chore, Setting, UpgradeRequest};
 use crate::roster::Roster;
-use crate::roster::TableChange;
+use crate::roster::{SiteChange, TableChange};
 use crate::{ClusterId, Format, MachineId, TimeOfDay};
 
 /// What somebody has asked for.
@@ -43,6 +43,8 @@ pub enum Act {
     /// This is no request, but the effect of one: a step of a range delete has emptied these keys, at this revision. It tells
     /// which requests are the steps of one range delete. It needs format 9.
     Erased(Fences, Revision),
+    /// A change of the site's role, in words. It needs format 10.
+    Site(String),
 }
 
 const ERASED: &str = "erased";
@@ -96,6 +98,22 @@ impl Act {
             // Every `check` asks for this again and again. It only puts off a change in how records are stored.
             Hold(Chore::Sealing, _) => return None,
             &Hold(chore, span) => Act::Hold(chore, span),
+            ChangeSite(_, change) => Act::Site(match &**change {
+                SiteChange::Aim { source, is_fill: true, .. } => {
+                    format!("fill from cluster {}", source.cluster)
+                }
+                SiteChange::Promote => "promote".into(),
+                SiteChange::Pause { to, .. } => format!("pause for cluster {to}"),
+                SiteChange::Retire { to } => format!("give way to cluster {to}"),
+                SiteChange::Reinstate => "reinstate".into(),
+                // These are the steps of following, or end a pause as time would.
+                SiteChange::Aim { .. }
+                | SiteChange::Report(_)
+                | SiteChange::Reach(..)
+                | SiteChange::Trouble(_)
+                | SiteChange::Resume
+                | SiteChange::Saved => return None,
+            }),
             // Each is named, so that whoever adds a request has to decide whether it is recorded.
             Upgrade(UpgradeRequest::Status)
             | Roster
@@ -110,6 +128,8 @@ impl Act {
             | AwaitQuorum(_)
             | RevokedAtFounding
             | Tables(_)
+            | TryDisk
+            | RosterFor(_)
             | Found(_)
             | Draft(_)
             | Drafts
@@ -119,12 +139,15 @@ impl Act {
             | Join(_)
             | Move(_)
             | Scatter(_)
+            | PlaceEdges(_)
             | RaiseRevisions { .. }
             | RaiseRevisionBase { .. }
             | PlaceHold { .. }
             | Naming(_)
             | Purge(_)
             | Unindex(_)
+            | Site
+            | OpenInTurn(..)
             | NoteBackup(_) => return None,
         })
     }
@@ -178,6 +201,7 @@ impl Act {
             Act::Fork { .. } => "fork",
             Act::Upgrade(_) => "upgrade",
             Act::Hold(..) => "hold",
+            Act::Site(_) => "standby",
             Act::Announced(Announcement::Restore { .. }) => "restore",
             Act::Announced(Announcement::Purge { .. }) => "purge",
             Act::Announced(Announcement::IssueCertificate { .. }) => "cert-issue",

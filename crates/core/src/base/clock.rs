@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
-use super::run::Gaps;
+use super::deadline::Gaps;
 use crate::Time;
 
 /// A restart makes up for no more than this. The others' clock may have stood still during a longer absence.
@@ -87,7 +87,7 @@ impl Clock {
         now.max(self.arrived_at)
     }
 
-    /// Returns how far the clock is ahead of the monotonic one until it next jumps, for its [run](super::run).
+    /// Returns how far the clock is ahead of the monotonic one until it next jumps, for its [run](super::deadline::Run).
     #[inline]
     pub fn offset(&self) -> u64 {
         self.reading.0.wrapping_sub(self.read_at.as_micros() / 1000)

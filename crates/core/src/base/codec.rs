@@ -44,6 +44,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 }
 
 /// Decodes the value at the front of `bytes`, and moves `bytes` past it.
+#[inline]
 pub fn decode_next<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, Error> {
     let (value, rest) = postcard::take_from_bytes(bytes)?;
     *bytes = rest;

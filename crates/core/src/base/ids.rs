@@ -64,7 +64,7 @@ impl ClientId {
 }
 
 /// Names one caller, however many connections it has. What is scarce is shared out among these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartyId(u64);
 
 impl PartyId {

@@ -79,6 +79,8 @@ pub struct Limits {
     pub linger: Duration,
     /// A new group that is not whole by then has probably lost its founder, and nobody else can begin it.
     pub stillborn_after: Duration,
+    /// For so long after a start, a replica with another history is not set aside. By then all the machine's have been compared.
+    pub set_aside_after: Duration,
     /// With no more electors than this, a machine that has restarted polls them itself. With more, machines share rounds.
     pub electors_polled_by_each: usize,
 }
@@ -162,6 +164,7 @@ impl Default for Limits {
             flood_requests: 4000,
             linger: Duration::from_secs(2),
             stillborn_after: Duration::from_secs(15),
+            set_aside_after: Duration::from_secs(1),
             electors_polled_by_each: 16,
         }
     }

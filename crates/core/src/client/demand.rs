@@ -39,8 +39,11 @@ impl Demand {
     }
 
     pub fn is_high(&self, now: Time, request: u64) -> bool {
-        self.share(request) >= OF_THE_LAST_32
-            || (self.in_second >= IN_A_SECOND && now - self.second_began < 2 * SECOND)
+        self.share(request) >= OF_THE_LAST_32 || self.is_frequent(now)
+    }
+
+    pub fn is_frequent(&self, now: Time) -> bool {
+        self.in_second >= IN_A_SECOND && now - self.second_began < 2 * SECOND
     }
 
     /// Of the last 32 requests.

@@ -22,7 +22,6 @@
 
 mod agenda;
 mod backoff;
-mod clock_sample;
 mod completion;
 mod connections;
 mod demand;
@@ -44,13 +43,13 @@ mod tests;
 
 use rightlink_wire::{Address, Request};
 
-pub use self::clock_sample::not_after;
 pub use self::completion::{Cause, Completion, Error};
 pub use self::connections::ConnectionId;
 pub use self::flow::{Flow, Lane, Queues, Room, Turn};
 pub use self::receipts::SharedReceipts;
 pub use self::router::Router;
 pub use self::stuck::{Stuck, value_bytes};
+pub use crate::base::deadline::not_after;
 
 /// What the driver must do. `T` is the driver's own tag for an operation.
 #[derive(Debug)]

@@ -7,7 +7,10 @@ use smallvec::SmallVec;
 
 use super::connections::Peer;
 
-pub const MAX_RANGES: usize = 16 * 1024;
+/// They take some 30 MB. The main job leaves 100,000 extents in 120 days.
+pub const MAX_RANGES: usize = 256 * 1024;
+/// A client that has needed so many will need more, and asks for the neighbours of each that it misses.
+const MANY_RANGES: usize = 128;
 
 pub struct Members {
     pub leader: Peer,
@@ -29,17 +32,27 @@ impl Routes {
         (!high.is_passed_by(point)).then(|| (*group, &self.groups[group]))
     }
 
+    pub fn are_many(&self) -> bool {
+        self.ranges.len() >= MANY_RANGES
+    }
+
+    /// Returns whether it knows the machines of `group`, and no route to any of these keys.
+    pub fn has_gap_for(&self, keys: &Fences, group: GroupId) -> bool {
+        !keys.is_empty() && self.groups.contains_key(&group) && self.groups_in(keys).next().is_none()
+    }
+
     /// Lists the group of each known range that overlaps these keys.
     pub fn groups_in<'a>(&'a self, keys: &'a Fences) -> impl Iterator<Item = GroupId> {
         self.ranges.overlapping(keys, |(high, _)| high).map(|(_, &(_, group))| group)
     }
 
-    /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply. Returns those that made room for it.
-    pub fn learn(&mut self, fences: Fences, group: GroupId, members: Members) -> Vec<(Fences, GroupId)> {
+    pub fn set_members(&mut self, group: GroupId, members: Members) {
         self.groups.insert(group, members);
-        if fences.is_empty() {
-            return Vec::new();
-        }
+    }
+
+    /// Takes some keys of a group whose members it has. Routes carry no version, so the latest wins, and a stale one is corrected by
+    /// the next reply. Returns those that made room for it.
+    pub fn learn(&mut self, fences: Fences, group: GroupId) -> Vec<(Fences, GroupId)> {
         self.cut_out(&fences);
         self.ranges.insert(fences.low, (fences.high, group));
         (MAX_RANGES..self.ranges.len()).filter_map(|_| self.evict()).collect()
@@ -81,7 +94,8 @@ mod tests {
 
     fn learn(routes: &mut Routes, low: &[u8], high: Option<&[u8]>, group: u32) {
         let members = Members { leader: Peer(0), replicas: SmallVec::new() };
-        routes.learn(Fences::new(low, high), GroupId(group), members);
+        routes.set_members(GroupId(group), members);
+        routes.learn(Fences::new(low, high), GroupId(group));
     }
 
     #[test]
@@ -106,20 +120,20 @@ mod tests {
         assert_eq!(routes.ranges.len(), MAX_RANGES);
     }
 
-    /// A month leaves 26,000 extents in each of 200 depots. Nine reads in ten are for an edge, and the rest for any age.
+    /// Each of 200 depots has 26,000 extents. Half of the reads are for an edge, and the rest for any age.
     #[test]
-    fn reads_of_a_month_of_extents_seldom_evict_the_route_to_an_edge() {
+    fn reads_of_millions_of_extents_seldom_evict_the_route_to_an_edge() {
         const EXTENTS: u32 = 26_000;
         let (mut routes, mut rng, mut misses) = (Routes::default(), fastrand::Rng::with_seed(1), 0);
         let key = |depot: u32, extent: u32| [depot.to_be_bytes(), extent.to_be_bytes()].concat();
         for read in 0..1_000_000 {
-            let (depot, extent) = (rng.u32(..200), if read % 10 == 0 { rng.u32(..EXTENTS) } else { EXTENTS });
+            let (depot, extent) = (rng.u32(..200), if read % 2 == 0 { rng.u32(..EXTENTS) } else { EXTENTS });
             if routes.find(Point::At(&key(depot, extent))).is_none() {
                 misses += u32::from(extent == EXTENTS);
                 learn(&mut routes, &key(depot, extent), Some(&key(depot, extent + 1)), rng.u32(..600));
             }
         }
         assert_eq!((routes.ranges.len(), routes.groups.len()), (MAX_RANGES, 600));
-        assert!(misses < 1800, "{misses} of 900,000");
+        assert!(misses < 1000, "{misses} of 500,000");
     }
 }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{GroupEntry, Reseating, Stage};
+use super::{GroupEntry, Reseating, Size, Stage};
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::{Format, MachineId, Start};
@@ -29,12 +29,14 @@ extension! {
         1 => pub first_format: Format,
         /// It was to retire, but has a partition that is too large to move. It is not chosen again.
         72 => pub stays: bool,
+        /// What one replica takes at most, as its leader last reported. Needs format 10.
+        110 => pub size: Size,
     }
 }
 
 impl GroupEntryExt {
     pub(super) fn founded_in(format: Format) -> GroupEntryExt {
-        GroupEntryExt { first_format: format, stays: false }
+        GroupEntryExt { first_format: format, ..GroupEntryExt::default() }
     }
 }
 

@@ -9,11 +9,13 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `planner` | which machine holds each replica, and which moves come first |
+//! | `capacity` | how much each machine can hold, and each group takes |
 //! | `shards` | which machines are one node |
 //! | `repair` | when a missing machine is given up on |
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `tables` | which tables there are |
+//! | `site` | whether the cluster is the primary or a standby |
 //! | `holds` | for which readers expiry waits |
 //! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
@@ -26,6 +28,7 @@
 
 mod amendment;
 pub mod bounds;
+mod capacity;
 pub(crate) mod change;
 mod domains;
 mod drain;
@@ -42,6 +45,7 @@ mod repair;
 pub(crate) mod retention;
 pub mod revision_base;
 mod shards;
+mod site;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -55,6 +59,8 @@ use serde::{Deserialize, Serialize};
 
 use self::amendment::History;
 pub use self::amendment::RosterDelta;
+use self::capacity::Capacities;
+pub use self::capacity::{LIKE_DISKS, Measurements, Size};
 pub use self::change::{Change, Description, Draft};
 pub use self::domains::{Domain, Domains};
 use self::encoding::EncodedGroupEntry;
@@ -77,6 +83,10 @@ pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use self::revision_base::RevisionBase;
 pub use self::shards::MAX_SHARDS;
+pub use self::site::{
+    BackupPoint, Duty, Mandate, Reached, Role, Site, SiteChange, SiteStatus, Source, Standby, Succession,
+    Target,
+};
 pub use self::tables::{Catalogue, Table, TableChange, check_table_name, no_such_table};
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
@@ -137,6 +147,8 @@ extension! {
         63 => holds: Holds,
         64 => max_hold: Option<Duration>,
         80 => tables: Catalogue,
+        81 => site: Site,
+        110 => capacities: Option<Capacities>,
     }
 }
 
@@ -184,6 +196,7 @@ pub struct Applicant {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct MachineEntry {
     pub address: Address,
     pub zone: String,
@@ -193,10 +206,21 @@ pub struct MachineEntry {
     pub draining: bool,
     pub room: Room,
     joined_as: Start,
+    #[serde(skip)]
+    pub ext: MachineEntryExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct MachineEntryExt for MachineEntry {
+        /// What its replicas may take together, once it has said. Needs format 10.
+        110 => pub capacity: Option<Size>,
+    }
 }
 
 /// Whether a machine could hold another replica, by its own account. The first two variants are encoded as `false` and
-/// `true` are, so rosters that were written with a flag can be read.
+/// `true` are, so rosters that were written with a flag can be read. From format 10 on, it says only whether its disk is full,
+/// and the planner judges the rest by its [capacity](MachineEntryExt::capacity).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Room {
     LittleDisk,
@@ -270,7 +294,8 @@ impl GroupEntry {
 impl MachineEntry {
     fn of(applicant: &Applicant) -> MachineEntry {
         let Applicant { address, zone, start } = applicant.clone();
-        MachineEntry { address, zone, missing: false, draining: false, room: Room::Enough, joined_as: start }
+        let (room, ext) = (Room::Enough, MachineEntryExt::default());
+        MachineEntry { address, zone, missing: false, draining: false, room, joined_as: start, ext }
     }
 
     /// Whether it may be given a seat.

@@ -71,12 +71,7 @@ impl Roster {
 
     /// Whether some node that has no member of `group` has room for a copy of it.
     pub fn has_room_outside(&self, group: GroupId) -> bool {
-        let members = self.members_of(group);
-        let mut others = self
-            .machines
-            .iter()
-            .filter(|&(&machine, _)| !members.iter().any(|&member| self.share_a_node(member, machine)));
-        others.any(|(_, entry)| entry.room.takes_replicas() && !entry.missing && !entry.draining)
+        planner::has_room_outside(self, group)
     }
 
     /// Whether some machine could take the seat of `member`.

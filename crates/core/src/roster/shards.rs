@@ -213,7 +213,7 @@ mod tests {
             let seats = |id| roster.tree_groups().filter(|(_, entry)| entry.members.contains(id)).count();
             uneven.extend(roster.machines.keys().any(|id| seats(id) != 6).then_some(seed));
         }
-        assert_eq!(uneven, []);
+        assert!(uneven.is_empty(), "{uneven:?}");
     }
 
     #[test]

@@ -12,7 +12,7 @@ use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{Doing, READ, Result};
-use crate::fs::{File, FileSystem, create_dir_durably, retry_read};
+use crate::fs::{File, FileSystem, Lock, create_dir_durably, retry_read};
 use crate::seal::{seal, unseal};
 
 /// Holds an id that Linux draws at each boot.
@@ -43,15 +43,17 @@ pub fn mark_dir() -> io::Result<Option<PathBuf>> {
             _ => fs::symlink_metadata(&dir),
         };
         match found {
-            // Anyone can take this name first, and could then forge marks.
-            Ok(about) if about.is_dir() && about.uid() == user && about.mode() & 0o022 == 0 => {
-                return Ok(Some(dir));
-            }
+            Ok(about) if is_private(&about) => return Ok(Some(dir)),
             Err(error) if !super::shows_unfit_place(&error) => return Err(error),
             _ => {}
         }
     }
     Ok(None)
+}
+
+/// Anyone can take the name of the marks' directory first, and could then forge marks.
+fn is_private(dir: &fs::Metadata) -> bool {
+    dir.is_dir() && dir.uid() == rustix::process::geteuid().as_raw() && dir.mode() & 0o022 == 0
 }
 
 /// Returns how long this computer has been running, if it tells one boot from another.
@@ -65,6 +67,10 @@ pub(crate) struct MarkFile {
     /// `None` once it has proved unusable.
     place: Option<(Box<dyn File>, PathBuf)>,
     boot: String,
+    /// What the file holds.
+    sealed: Vec<u8>,
+    /// Held on a file that was made again. The caller locked the first.
+    _lock: Option<Lock>,
 }
 
 impl MarkFile {
@@ -92,7 +98,10 @@ impl MarkFile {
             }
         }
         let saved = unseal::<(String, Mark)>(&bytes).ok().filter(|(saved_in, _)| *saved_in == boot);
-        Ok((MarkFile { fs: fs.clone(), place, boot }, saved.map(|(_, mark)| mark)))
+        Ok((
+            MarkFile { fs: fs.clone(), place, boot, sealed: bytes, _lock: None },
+            saved.map(|(_, mark)| mark),
+        ))
     }
 
     /// Makes the mark at `path`, if there is one, speak for no group. It still shows how far the disk had got.
@@ -102,9 +111,33 @@ impl MarkFile {
     }
 
     pub fn save(&mut self, mark: &Mark) -> Result<()> {
+        self.sealed = seal(&(&self.boot, mark));
+        self.write()
+    }
+
+    fn write(&mut self) -> Result<()> {
         let Some((file, _)) = &self.place else { return Ok(()) };
-        let sealed = seal(&(&self.boot, mark));
-        if (0..WRITE_ATTEMPTS).any(|_| file.write(0, &sealed).is_ok()) { Ok(()) } else { self.abandon() }
+        if (0..WRITE_ATTEMPTS).any(|_| file.write(0, &self.sealed).is_ok()) { Ok(()) } else { self.abandon() }
+    }
+
+    /// Writes the mark again if it was removed, as logind does when a user's last session ends. The next start would
+    /// otherwise count as a reboot. A file that has taken its name is another process's, and is left alone.
+    pub fn restore_if_removed(&mut self) -> Result<()> {
+        let Some((file, path)) = &mut self.place else { return Ok(()) };
+        if !file.is_nameless().unwrap_or(false) || self.fs.exists(path).unwrap_or(true) {
+            return Ok(());
+        }
+        let dir = path.parent().expect("a mark is a file in a directory");
+        if create_dir_durably(&*self.fs, dir).is_err()
+            || fs::symlink_metadata(dir).is_ok_and(|dir| !is_private(&dir))
+        {
+            return Ok(());
+        }
+        let Ok(lock) = self.fs.lock(path) else { return Ok(()) };
+        let Ok(new) = self.fs.open(path) else { return Ok(()) };
+        (*file, self._lock) = (new, Some(lock));
+        tracing::warn!(event = "mark_restored", "the mark was removed, and is written again");
+        self.write()
     }
 
     /// A mark that has fallen behind would vouch for an old copy of the disk. So it is safe to go on

@@ -148,6 +148,8 @@ impl FoundLog {
 
         let runs = head.runs.clone();
         let file = LogFile::resume(file, note, head)?;
+        context.room.note_log(file.len());
+        context.keep_ballast();
         let space = Space::around(0, prefix.frames.iter().map(|frame| frame.extent));
         let live = prefix.frames.iter().map(|frame| (prefix.last, frame.extent)).collect();
         let mut log =

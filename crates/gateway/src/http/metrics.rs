@@ -8,7 +8,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::header::CONTENT_TYPE;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -27,6 +28,7 @@ use crate::gateway::Store;
 use crate::member::Member;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 const BUSIEST_DEPOTS: usize = 10;
 const MICROS_A_SECOND: f64 = 1e6;
 
@@ -46,20 +48,37 @@ const FAILURES: [(FailureKind, &str); 9] = [
 pub async fn serve(
     State(store): State<Store>,
     Extension(lookout): Extension<Lookout>,
+    headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
     let certificate_expires = store.client.credentials().map(|own| own.expiry().at);
     let member = Member::ask(&store).await?;
     let census = member.as_ref().filter(|member| member.leads_roster()).and_then(|_| lookout.latest());
-    Ok(render(Scrape { member, census, certificate_expires }))
+    Ok(render(Scrape { member, census, certificate_expires }, &headers))
 }
 
-/// Returns the response that carries these metrics.
-pub fn render(scrape: impl Collector) -> Response {
+/// Returns the response that carries these metrics, in OpenMetrics if the request's `headers` accept that.
+pub fn render(scrape: impl Collector, headers: &HeaderMap) -> Response {
     let mut registry = Registry::with_prefix("rightlink");
     registry.register_collector(Box::new(scrape));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
-    ([(CONTENT_TYPE, OPEN_METRICS)], page).into_response()
+    let accepted = headers.get(ACCEPT).and_then(|kinds| kinds.to_str().ok()).unwrap_or_default();
+    if accepted.contains("application/openmetrics-text") {
+        ([(CONTENT_TYPE, OPEN_METRICS)], page).into_response()
+    } else {
+        ([(CONTENT_TYPE, PROMETHEUS_TEXT)], as_prometheus_text(page)).into_response()
+    }
+}
+
+/// The older format names a counter's family as it names the samples. The library writes only the newer.
+fn as_prometheus_text(mut page: String) -> String {
+    let counters = page.lines().filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    for name in Vec::from_iter(counters.map(String::from)) {
+        for comment in ["# HELP", "# TYPE"] {
+            page = page.replacen(&format!("{comment} {name} "), &format!("{comment} {name}_total "), 1);
+        }
+    }
+    page
 }
 
 #[derive(Debug)]
@@ -129,6 +148,12 @@ impl Page<'_> {
         let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
         self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
         self.gauge("cluster_machines", "Machines in the roster", roster.node_count() as f64)?;
+        let site = roster.site();
+        self.gauge("site_primary", "Whether its cluster takes clients' writes", site.is_primary().into())?;
+        self.gauge("site_standby", "Whether its cluster is a standby", site.standby().is_some().into())?;
+        let complete_to = roster.reached().map(|reached| reached.point.complete_to).unwrap_or_default();
+        let help = "The standby has every write from before this time, in seconds since 1970. Zero unless it is one, and is filled";
+        self.gauge("standby_complete_to_seconds", help, complete_to.since_1970().as_secs_f64())?;
         if let Some(time) = roster.ext.backed_up {
             let help = "The newest backup has every write from before this time, in seconds since 1970";
             self.gauge("backup_complete_to_seconds", help, time.since_1970().as_secs_f64())?;

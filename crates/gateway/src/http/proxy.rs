@@ -5,6 +5,7 @@ use std::time::SystemTime;
 
 use axum::Router;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::StatusCode;
 use axum::middleware::from_fn;
 use axum::response::IntoResponse;
@@ -22,8 +23,8 @@ const NOT_SERVED: &str =
 
 pub fn routes(monitor: &ProxyMonitor, tls: Option<&Credentials>) -> Router {
     let tls = tls.cloned();
-    let scrape = async move |State(monitor): State<ProxyMonitor>| {
-        metrics::render(Scrape { monitor, certificate_expires: tls.map(|own| own.expiry().at) })
+    let scrape = async move |State(monitor): State<ProxyMonitor>, headers: HeaderMap| {
+        metrics::render(Scrape { monitor, certificate_expires: tls.map(|own| own.expiry().at) }, &headers)
     };
     Router::new()
         .route("/metrics", get(scrape))

@@ -5,6 +5,7 @@
 //! aside. If it changes after all, a later row takes the place of that one. When the checkpoint is due, only
 //! the edges are left.
 
+mod redo;
 pub mod restart;
 
 use std::borrow::Cow;
@@ -21,13 +22,14 @@ use crate::base::codec;
 use crate::base::identity::incarnation::IncarnationMap;
 use crate::base::identity::receipt::HeldReceipts;
 use crate::base::raft::{Position, Saved};
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::persist::identity::Token;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Pages};
 use crate::roster::Roster;
 use crate::state::{
-    Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, Staging, everything,
+    Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, RedoBatches, Staging,
+    everything,
 };
 use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Moment, Start, Time};
@@ -113,6 +115,11 @@ pub enum Row<'a> {
     },
     /// See [`LogRecord::TrailLost`](crate::persist::LogRecord::TrailLost).
     TrailLost(bool),
+    /// A part of a group's [redo log](crate::state::leaves::redo), which is never empty. It needs format 10.
+    Redo {
+        group: GroupId,
+        batches: Cow<'a, RedoBatches>,
+    },
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -131,6 +138,7 @@ impl Checkpoint {
             Row::Node { group, node } => node_key(*group, &node.key()),
             Row::Witnessed { group, .. } => witnessed_key(*group),
             Row::Removal { group, cause, keys, .. } => removal_key(*group, *cause, &keys.low),
+            Row::Redo { group, batches } => redo::row_key(*group, batches[0].0),
             Row::Audit(entry) => audit_key(entry.id),
             Row::TrailLost(_) => b"l".to_vec(),
             Row::Receipts(_) => b"c".to_vec(),
@@ -141,9 +149,10 @@ impl Checkpoint {
     }
 
     /// Adds the nodes that changed, and returns the leaves that would gain from being written again.
-    pub fn put_nodes(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<NodeKey> {
+    pub fn put_nodes(&mut self, nodes: &mut Nodes, storage: &mut Storage) -> Vec<NodeKey> {
         let (group, mut untidy) = (nodes.group(), Vec::new());
-        nodes.take_unsaved(|key, node| self.put_node(group, key, node, &mut untidy, env));
+        nodes.take_unsaved(|key, node| self.put_node(group, key, node, &mut untidy, storage));
+        self.put_redo(nodes);
         untidy
     }
 
@@ -164,13 +173,13 @@ impl Checkpoint {
         key: &NodeKey,
         node: Option<&mut Node>,
         untidy: &mut Vec<NodeKey>,
-        env: &mut Env,
+        storage: &mut Storage,
     ) {
         let Some(node) = node else { return self.remove(node_key(group, key)) };
-        self.put(&Row::Node { group, node: save(node, &mut env.storage.pages) });
+        self.put(&Row::Node { group, node: save(node, &mut storage.pages) });
         if let Body::Leaf(leaf) = &mut node.body {
             if let Some(memory) = leaf.offer_to_cache() {
-                env.storage.cache.admit(group, key.1.clone(), memory);
+                storage.cache.admit(group, key.1.clone(), memory);
             }
             untidy.extend(leaf.is_untidy().then(|| key.clone()));
         }
@@ -219,6 +228,7 @@ fn save(node: &mut Node, pages: &mut Pages) -> Node<LeafRow> {
         duties,
         leaving,
         is_unsaved: false,
+        is_deferred: false,
         changed_at,
         undated: node.undated.clone(),
         body,
@@ -298,6 +308,8 @@ impl Checkpoints {
         self.pending.remove(witnessed_key(group));
         state.ledger.replace(GroupMeta::default());
         self.pending.put_removals(&mut state);
+        state.nodes.redo_mut().discard();
+        self.pending.put_redo(&mut state.nodes);
         state.staged.begin_dropping();
         self.dropped.insert(group, state);
         self.remove_nodes(group, env.limits.nodes_a_step, env);
@@ -322,22 +334,22 @@ impl Checkpoints {
 
     /// Takes the next step in removing the replicas that were dropped.
     pub fn gather_dropped(&mut self, env: &mut Env) {
-        if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full(env)) {
+        if let Some(&group) = self.dropped.keys().next().filter(|_| !self.is_full(&env.storage)) {
             self.remove_nodes(group, env.limits.nodes_a_step, env);
-            env.wake_at(env.now);
+            env.net.wake_at(env.now);
         }
     }
 
     /// Says whether the next checkpoint has so many rows that work which can wait should add none.
-    pub fn is_full(&self, env: &Env) -> bool {
-        self.pending.rows.len() >= Checkpoints::most_rows(env)
+    pub fn is_full(&self, storage: &Storage) -> bool {
+        self.pending.rows.len() >= Checkpoints::most_rows(storage)
     }
 
     /// Adds what has changed in a replica's copy to the next checkpoint. This must precede every checkpoint.
-    pub fn gather_staged(&mut self, state: &mut GroupState, env: &mut Env) {
-        self.staged_bytes += self.pending.put_staged(state, &mut env.storage.pages);
+    pub fn gather_staged(&mut self, state: &mut GroupState, storage: &mut Storage) {
+        self.staged_bytes += self.pending.put_staged(state, &mut storage.pages);
         if !state.is_whole() {
-            self.pending.put_nodes(&mut state.nodes, env);
+            self.pending.put_nodes(&mut state.nodes, storage);
         }
     }
 
@@ -348,7 +360,11 @@ impl Checkpoints {
     }
 
     /// Saves the copies of these groups without a checkpoint, which would also write every busy leaf of the machine.
-    pub fn save_copies(&mut self, groups: impl Iterator<Item = GroupId>, env: &mut Env) -> DiskRequest {
+    pub fn save_copies(
+        &mut self,
+        groups: impl Iterator<Item = GroupId>,
+        storage: &mut Storage,
+    ) -> DiskRequest {
         let mut rows = Vec::new();
         for group in groups {
             let keys = copy_key(group)..staged_key(group, &everything().end);
@@ -356,7 +372,7 @@ impl Checkpoints {
             rows.extend(keys.iter().filter_map(|key| self.pending.rows.remove_entry(key)));
         }
         self.staged_bytes = 0;
-        env.storage.pages.submit(StoreWrite { rows, ..StoreWrite::default() })
+        storage.pages.submit(StoreWrite { rows, ..StoreWrite::default() })
     }
 
     /// Adds some nodes that have gone quiet to the next checkpoint, and returns those that are untidy.
@@ -376,7 +392,7 @@ impl Checkpoints {
             if let Some(Node { body: Body::Leaf(leaf), .. }) = node {
                 leaf.tighten();
             }
-            self.pending.put_node(group, key, node, &mut untidy, env);
+            self.pending.put_node(group, key, node, &mut untidy, &mut env.storage);
         });
         untidy
     }
@@ -388,14 +404,14 @@ impl Checkpoints {
             / (Checkpoints::backlog_limit(env) / BACKLOG_CHECKPOINTS) as f32;
         let by_log = by_bytes.max(by_backlog);
         let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
-        by_log.max(by_time).max(self.pending.rows.len() as f32 / Checkpoints::most_rows(env) as f32)
+        by_log.max(by_time).max(self.pending.rows.len() as f32 / Checkpoints::most_rows(&env.storage) as f32)
             / self.share
     }
 
     /// Notes how far the log and the store are behind, with so many nodes changed and not yet gathered.
-    pub fn note_backlog(&self, changed_nodes: usize, env: &mut Env) {
-        env.storage.pages.gathered_rows = self.pending.rows.len() + changed_nodes;
-        env.storage.cache.handle_unsynced(env.storage.log.unsynced_bytes());
+    pub fn note_backlog(&self, changed_nodes: usize, storage: &mut Storage) {
+        storage.pages.gathered_rows = self.pending.rows.len() + changed_nodes;
+        storage.cache.handle_unsynced(storage.log.unsynced_bytes());
     }
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
@@ -403,7 +419,7 @@ impl Checkpoints {
         let was_deferred = self.most_unsaved < MOST_UNSAVED;
         let pressing = awaited
             || was_deferred
-            || changed_nodes >= Checkpoints::most_rows(env) / 2
+            || changed_nodes >= Checkpoints::most_rows(&env.storage) / 2
             || env.storage.log.room.wants_checkpoint();
         let anything = env.storage.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
@@ -417,7 +433,7 @@ impl Checkpoints {
     }
 
     /// Says whether a checkpoint that is due should wait for the next poll, which then gathers more of the `changed_nodes`.
-    pub fn defers(&mut self, changed_nodes: usize, env: &mut Env) -> bool {
+    pub fn defers(&mut self, changed_nodes: usize, env: &mut Network) -> bool {
         let defers = changed_nodes > LAST_NODES && self.most_unsaved > 0;
         if defers {
             self.most_unsaved -= NODES_A_DEFERRAL;
@@ -429,16 +445,16 @@ impl Checkpoints {
     /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
     /// beside the entries and buffers through which it passes.
     fn backlog_limit(env: &Env) -> usize {
-        env.limits.backlog_bytes.min(Checkpoints::backlog_room(env))
+        env.limits.backlog_bytes.min(Checkpoints::backlog_room(&env.storage))
     }
 
     /// Returns how many rows make a checkpoint due. Tiny leaves take far more memory in rows than in the log.
-    fn most_rows(env: &Env) -> usize {
-        ROWS.min(Checkpoints::backlog_room(env) / BACKLOG_CHECKPOINTS / ROW_WEIGHT_BYTES)
+    fn most_rows(storage: &Storage) -> usize {
+        ROWS.min(Checkpoints::backlog_room(storage) / BACKLOG_CHECKPOINTS / ROW_WEIGHT_BYTES)
     }
 
-    fn backlog_room(env: &Env) -> usize {
-        let cache = &env.storage.cache;
+    fn backlog_room(storage: &Storage) -> usize {
+        let cache = &storage.cache;
         (cache.room() / 3).max(cache.buffer_of(LEAST_BACKLOG_BYTES))
     }
 
@@ -452,7 +468,7 @@ impl Checkpoints {
     pub fn is_backlog(env: &Env) -> bool {
         let limit = Checkpoints::backlog_limit(env);
         env.storage.log.replay_bytes() > limit
-            || env.storage.pages.gathered_rows > BACKLOG_CHECKPOINTS * Checkpoints::most_rows(env)
+            || env.storage.pages.gathered_rows > BACKLOG_CHECKPOINTS * Checkpoints::most_rows(&env.storage)
             || env.storage.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
             || env.storage.cache.is_overcommitted()
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.

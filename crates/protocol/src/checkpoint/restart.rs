@@ -17,6 +17,7 @@ use crate::cluster::audit::AuditTrail;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
 use crate::roster::{Roster, Settings};
+use crate::state::leaves::redo;
 use crate::state::{GroupState, Leaf, LeafRow, Node, Phase, Staging};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
 
@@ -83,6 +84,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
+        self.state.nodes.redo_mut().discard();
         self.state.staged.abandon();
         (self.has_token, self.kept_at, self.witnessed) = Default::default();
         (self.saved, self.forgetful) = (Saved::default(), true);
@@ -144,7 +146,7 @@ impl Recovery {
             node.ext.past.load(&mut claim);
             node.map_leaf(claim)
         };
-        let (mut dated, mut removals) = (None, Vec::new());
+        let (mut dated, mut removals, mut redone) = (None, Vec::new(), Vec::new());
         for (_, row) in rows {
             match codec::decode(&row).expect("the store checks its rows and their format") {
                 Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
@@ -167,6 +169,7 @@ impl Recovery {
                 Row::Removal { group, cause, keys, revision } => {
                     removals.push((group, cause, keys, revision))
                 }
+                Row::Redo { group, batches } => redone.push((group, batches.into_owned())),
                 Row::Node { group, node } => {
                     let node = load(node, &mut self.pages);
                     self.replica(group).state.nodes.insert(node);
@@ -187,6 +190,10 @@ impl Recovery {
         // A process that knew no uptime has left that of an earlier checkpoint.
         self.uptime = dated.and_then(|(reading, uptime)| (reading == self.clock).then_some(uptime));
         self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
+        redone.sort_by_key(|(_, batches)| batches[0].0);
+        for (group, batches) in redone {
+            redo::replay(&batches, &mut self.replica(group).state.nodes);
+        }
         self.audit.take_unsaved(|_, _| {});
         let is_dropped =
             |(_, replica): &(_, RecoveredReplica)| matches!(replica.state.staged.phase(), Phase::Dropping);

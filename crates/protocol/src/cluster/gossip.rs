@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_wire::Stamp;
 
 use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::Message;
 use crate::message::load::Gossip;
 use crate::roster::Roster;
@@ -22,7 +22,7 @@ const ROSTER_PATIENCE: u64 = 100;
 
 impl Gossip {
     /// Says which roster this machine has, and nothing else.
-    fn of_roster(env: &Env) -> Gossip {
+    fn of_roster(env: &Context) -> Gossip {
         let (roster_edition, address) = (env.roster.edition, env.address.clone());
         let ancestry = env.roster.ancestry().since(roster_edition);
         Gossip { roster_edition, address, digest: None, loads: Vec::new(), ancestry }
@@ -34,7 +34,7 @@ impl Gossip {
     }
 
     /// Makes it possible to answer a sender that the roster does not list.
-    pub fn keep_address(&self, from: MachineId, env: &mut Env) {
+    pub fn keep_address(&self, from: MachineId, env: &mut Network) {
         if let Some(address) = self.address.clone().filter(|_| env.roster.address_of(from).is_none()) {
             env.peers.keep_address(from, address, env.now);
         }
@@ -52,19 +52,21 @@ pub struct Gossiper {
 
 impl Gossiper {
     /// Tells one neighbour, each in turn, what this machine has. `has_no_majority` says that none of its groups has one.
-    pub fn tick(&mut self, digest: Option<u64>, has_no_majority: bool, env: &mut Env) {
+    pub fn tick(&mut self, digest: Option<u64>, has_no_majority: bool, env: &mut Network) {
         self.announce_if_due(env);
         let neighbours = env.overlay.neighbours();
         if !neighbours.is_empty() && env.now >= self.due_at {
             (self.rumours, self.due_at) = (self.rumours + 1, env.now + RUMOUR_EVERY);
             env.load.loads.expire(env.me, env.clock.read(env.now));
+            env.load.allowance.note(env.cx.now, env.load.loads.iter(), &env.cx.roster);
             let neighbour = neighbours[self.rumours % neighbours.len()];
             // The neighbours that this roster names may all have left the cluster since.
             let is_gone =
                 |&neighbour: &MachineId| env.peers.is_closed(neighbour) || env.roster.is_missing(neighbour);
             // Or they died without a sound, and this machine's groups have been given up. It must hear of that.
             let is_forsaken = neighbours.iter().all(is_gone) || (has_no_majority && env.rng.bool());
-            let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
+            let anyone =
+                is_forsaken.then(|| env.rng.choice(env.cx.roster.machines.keys().copied())).flatten();
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.load.loads.sample(env.me, &mut env.rng);
             env.send(neighbour, Message::Gossip(Gossip { digest, loads, ..Gossip::of_roster(env) }));
@@ -75,7 +77,7 @@ impl Gossiper {
     }
 
     /// After a recovery, a missing machine may be running on unaware, with no reason to call this one.
-    fn call_missing_machine(env: &mut Env) {
+    fn call_missing_machine(env: &mut Network) {
         if env.roster.lineage().head().is_some() {
             let missing = env.roster.machines.iter().filter(|&(&id, entry)| entry.missing && id != env.me);
             let missing: Vec<_> = missing.map(|(&id, _)| id).collect();
@@ -85,13 +87,13 @@ impl Gossiper {
         }
     }
 
-    pub fn announce_roster(&mut self, env: &mut Env) {
+    pub fn announce_roster(&mut self, env: &mut Network) {
         (self.asked_for_roster, self.has_new_roster) = (None, true);
         env.hasten_background_work();
         self.announce_if_due(env);
     }
 
-    fn announce_if_due(&mut self, env: &mut Env) {
+    fn announce_if_due(&mut self, env: &mut Network) {
         if env.now >= self.may_announce_at && std::mem::take(&mut self.has_new_roster) {
             let neighbours = env.overlay.neighbours().to_vec();
             let slowdown = if env.is_crowded { QUIESCENT_SLOWDOWN } else { 1 };
@@ -103,7 +105,7 @@ impl Gossiper {
         }
     }
 
-    pub fn tell_edition(to: MachineId, env: &mut Env) {
+    pub fn tell_edition(to: MachineId, env: &mut Network) {
         env.send(to, Message::Gossip(Gossip::of_roster(env)));
     }
 
@@ -124,12 +126,12 @@ impl Gossiper {
         env.send(to, message);
     }
 
-    pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
+    pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Network) {
         gossip.keep_address(from, env);
         gossip
             .loads
             .into_iter()
-            .filter(|load| load.leader != env.me)
+            .filter(|load| load.leader != env.cx.me)
             .for_each(|load| env.load.loads.hear(load));
         let now = env.clock.read(env.now);
         if gossip.roster_edition > env.roster.edition {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::{Envelope, Message};
 use crate::transfer::{Decoder, PIECES_PER_WINDOW, Piece, Pull, Receiver, Sender, StreamId};
 use crate::{MachineId, Moment};
@@ -36,7 +36,7 @@ impl LargeEnvelopes {
         }
     }
 
-    pub fn handle_pull(&mut self, from: MachineId, pull: Pull, env: &mut Env) {
+    pub fn handle_pull(&mut self, from: MachineId, pull: Pull, env: &mut Network) {
         let Some(key) = pull.stream.map(|stream| (from, stream)) else { return };
         let Some(sender) = self.outgoing.get_mut(&key) else { return };
         sender.handle_pull(pull, env.now);
@@ -67,7 +67,7 @@ impl LargeEnvelopes {
     }
 
     /// Sends the pulls that are due, and drops the streams that have stopped.
-    pub fn poll(&mut self, env: &mut Env) {
+    pub fn poll(&mut self, env: &mut Network) {
         self.outgoing.retain(|_, sender| sender.idle_for(env.now) < ABANDON_AFTER);
         self.incoming.retain(|_, (receiver, _)| !receiver.has_timed_out(env.now));
         for (&(from, _), (receiver, _)) in &mut self.incoming {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crate::Time;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::roster::Change;
 
@@ -48,8 +48,8 @@ impl LivenessReports {
         }
     }
 
-    pub fn tick(env: &mut Env) {
-        env.petitions.own.retain(|&(.., last)| env.now - last < ABANDONED_AFTER);
+    pub fn tick(env: &mut Network) {
+        env.petitions.own.retain(|&(.., last)| env.cx.now - last < ABANDONED_AFTER);
         let gathered = std::mem::take(&mut env.petitions.gathered);
         if gathered.is_empty() {
             return;

@@ -11,5 +11,4 @@ pub(crate) mod liveness_reports;
 pub(crate) mod load;
 pub(crate) mod outbox;
 pub(crate) mod overlay;
-pub(crate) mod peer_clocks;
 pub(crate) mod peers;

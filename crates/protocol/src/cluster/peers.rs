@@ -39,6 +39,7 @@ pub struct Peers {
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
     unlisted: BTreeMap<MachineId, (Address, Time)>,
     pub lateness: Lateness,
+    look_for_hosts_at: Time,
 }
 
 /// Whether a batch of messages fits in one frame.
@@ -183,6 +184,24 @@ impl Peers {
     pub fn close(&mut self, machine: MachineId) {
         let peer = self.by_id.entry(machine).or_default();
         (peer.closed, peer.answered_at) = (true, None);
+    }
+
+    /// Finds the machines that are still waited for only because they have run late, and stops allowing for that if their computers
+    /// seem to be `gone`. Returns those.
+    pub fn withdraw_slack(&mut self, now: Time, is_gone: impl Fn(MachineId) -> bool) -> Vec<MachineId> {
+        let mut gone = Vec::new();
+        if now >= self.look_for_hosts_at {
+            self.look_for_hosts_at = now + PING_TIMEOUT;
+            let now = self.lateness.running_time(now);
+            for (&id, peer) in &mut self.by_id {
+                let excused = MOST_PATIENCE..MOST_PATIENCE + peer.slack;
+                if peer.heard_at.is_some_and(|at| excused.contains(&(now - at))) && is_gone(id) {
+                    peer.slack = Duration::ZERO;
+                    gone.push(id);
+                }
+            }
+        }
+        gone
     }
 
     pub fn is_closed(&self, machine: MachineId) -> bool {

@@ -22,11 +22,11 @@ impl Machine {
 
     /// Takes a range delete or an operator's request.
     #[cold]
-    pub(super) fn record_and_serve(&mut self, client: ClientId, request: Request) {
+    pub(super) fn record_and_serve(&mut self, client: ClientId, mut request: Request) {
         match self.act_of(&request) {
             Err(refusal) => self.env.reply(client, request.id, refusal),
             Ok(Some((act, key))) => self.audit_gate.hold(act, key, client, request),
-            Ok(None) => self.serve(client, request),
+            Ok(None) => self.serve(client, &mut request),
         }
     }
 
@@ -42,10 +42,10 @@ impl Machine {
         } else {
             Reach::Connected
         };
-        for (client, request, verdict) in self.audit_gate.poll(reach, &mut self.env) {
+        for (client, mut request, verdict) in self.audit_gate.poll(reach, &mut self.env) {
             match verdict {
                 // Its time and its ticket are judged afresh, so the wait cannot make it take effect after a later request.
-                Ok(()) => self.serve(client, request),
+                Ok(()) => self.serve(client, &mut request),
                 Err(failure) => self.env.reply(client, request.id, Outcome::Failed(failure)),
             }
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
-use crate::env::Env;
+use crate::env::Network;
 
 const TICK: Duration = Duration::from_millis(50);
 /// Three pulses still fit into the silence after which a machine is taken for dead.
@@ -54,7 +54,7 @@ impl Ticker {
     }
 
     /// Some request is waiting for a leader, so a silent machine must be missed in the usual time, even on a crowded computer.
-    pub fn watch_closely(&mut self, env: &mut Env) {
+    pub fn watch_closely(&mut self, env: &mut Network) {
         if env.is_crowded {
             self.rouse(env.now);
             env.peers.lateness.set_quiescent(env.now, false);

@@ -11,8 +11,8 @@ use rightlink_wire::{Failure, Outcome, Reading, Request, Stamp};
 
 use super::Machine;
 use crate::base::clock::ROUNDING_MS;
-use crate::base::run::Issuer;
-use crate::env::Env;
+use crate::base::deadline::Issuer;
+use crate::env::Network;
 use crate::message::Message;
 use crate::{ClientId, Format, MachineId, Start, Time};
 
@@ -37,7 +37,7 @@ struct Inquiry {
 
 impl ClockInquiries {
     /// Asks `machine` for the time, unless it has just been asked.
-    fn ask(&mut self, machine: MachineId, env: &mut Env) -> &mut Inquiry {
+    fn ask(&mut self, machine: MachineId, env: &mut Network) -> &mut Inquiry {
         let new = || Inquiry { ask_at: env.now, give_up_at: env.now + PATIENCE, waiting: Vec::new() };
         let inquiry = self.open.entry(machine).or_insert_with(new);
         if env.now >= inquiry.ask_at {
@@ -59,7 +59,7 @@ impl ClockInquiries {
     }
 
     /// Refuses the requests that have waited for too long, and repeats the question for the others.
-    pub fn poll(&mut self, env: &mut Env) {
+    pub fn poll(&mut self, env: &mut Network) {
         let awaited = self.open.iter().filter(|(_, inquiry)| !inquiry.waiting.is_empty());
         for (machine, give_up_at) in Vec::from_iter(awaited.map(|(&id, inquiry)| (id, inquiry.give_up_at))) {
             if env.now < give_up_at {
@@ -78,9 +78,9 @@ impl Machine {
     /// Says that the process has noticed a [gap](crate::base::gaps) of this length. Call it before handing over anything that
     /// was read after the gap.
     pub fn handle_gap(&mut self, now: Time, length: Duration) {
-        self.env.clock.handle_gap(length);
+        self.env.net.cx.clock.handle_gap(length);
         self.audit_spread.hand_over.begin_again();
-        self.env.peer_clocks.handle_gap(self.env.clock.latest_time(now));
+        self.env.net.peer_clocks.handle_gap(self.env.clock.latest_time(now));
     }
 
     /// Restates the request's deadline, or fails with the machine whose answer could still show that it lies ahead.
@@ -137,9 +137,9 @@ impl Machine {
 
     /// Takes the answer of `issuer`, whose monotonic clock showed `theirs` after the process `asker` had asked.
     pub(super) fn handle_time(&mut self, issuer: Issuer, asker: Start, asked_at: Time, theirs: Time) {
-        let (machine, clocks) = (issuer.machine, &mut self.env.peer_clocks);
+        let (machine, clocks) = (issuer.machine, &mut self.env.net.peer_clocks);
         // A process that has yet to prove that it is the machine's present one is asked again.
-        if asker != self.env.start || clocks.issuer_of(machine) != Some(issuer) {
+        if asker != self.env.net.cx.start || clocks.issuer_of(machine) != Some(issuer) {
             return;
         }
         clocks.set_ceiling(machine, theirs, asked_at);
@@ -147,14 +147,14 @@ impl Machine {
         self.clock_inquiries.open.remove(&machine);
         for (client, mut request) in waiting {
             match self.restate_deadline(&mut request) {
-                Ok(()) => self.handle_restated(client, request),
+                Ok(()) => self.handle_restated(client, &mut request),
                 Err(_) => lapse(client, &request, &mut self.env),
             }
         }
     }
 }
 
-fn lapse(client: ClientId, request: &Request, env: &mut Env) {
+fn lapse(client: ClientId, request: &Request, env: &mut Network) {
     env.reply(client, request.id, Outcome::Failed(Failure::lapsed()));
 }
 

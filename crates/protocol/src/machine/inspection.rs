@@ -43,7 +43,7 @@ impl Inspections {
         let pages = &mut env.storage.pages;
         let read: Vec<_> = (0..self.0.len()).filter(|&place| self.0[place].read(pages)).collect();
         if read.len() > 1 {
-            env.wake_at(env.now);
+            env.net.wake_at(env.now);
         }
         if let Some(&place) = read.first() {
             let Inspection { asker: (client, id), group, applied, nodes, next } = self.0.remove(place);

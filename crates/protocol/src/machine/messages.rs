@@ -9,15 +9,15 @@ use super::identity::roster_sync::RosterSync;
 use super::{Effect, Machine};
 use crate::admin::Chore;
 use crate::base::deadline::Deadline;
+use crate::base::deadline::Issuer;
 use crate::base::overload::value_budget::Claim;
-use crate::base::run::Issuer;
 use crate::cluster::gossip::Gossiper;
 use crate::cluster::health::Health;
 use crate::cluster::identity::rounds::Rounds;
 use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::peers::{Echo, Fit, Verdict};
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::audit::AuditMessage;
 use crate::message::query::{Answer, Ask, LeaderStatus, Origin, Query, Question};
 use crate::message::{Envelope, EnvelopeExt, Message};
@@ -31,7 +31,7 @@ const PONG_DEFERRAL: Duration = Duration::from_millis(10);
 impl Machine {
     /// Says when the next envelope was read, if that may be later than the `now` that comes with it.
     pub fn note_arrival(&mut self, at: Time) {
-        self.env.clock.note_arrival(at);
+        self.env.net.cx.clock.note_arrival(at);
     }
 
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
@@ -49,10 +49,10 @@ impl Machine {
         let issuer = Issuer { machine: from, start: from_start, gaps: ext.gaps };
         let is_for_other_clock = to_start.is_some_and(|start| start != self.env.start)
             || (self.env.format() >= Format::V10 && ext.to_gaps != self.env.clock.gaps());
-        self.env.clock.hear(now, clock);
+        self.env.net.cx.clock.hear(now, clock);
         self.env.peers.hear(now, from, from_start, Duration::from_millis(slack_ms.into()));
         if self.env.peers.start_of(from).is_none_or(|present| present == from_start) {
-            self.env.peer_clocks.hear(issuer, clock, self.env.clock.latest_time(now));
+            self.env.net.peer_clocks.hear(issuer, clock, self.env.clock.latest_time(now));
         }
         // Replies are addressed to the present start, so one that is out of date matters even if no group is shared.
         let is_handshake = matches!(messages[..], [.., Message::Challenge(_) | Message::Echo(..)]);
@@ -123,7 +123,7 @@ impl Machine {
         }
         if must_challenge && self.env.peers.start_of(from) != Some(from_start) {
             self.beat.rouse(now);
-            self.env.peers.challenge(from, from_start, &mut self.env.rng);
+            self.env.net.peers.challenge(from, from_start, &mut self.env.net.rng);
         }
     }
 
@@ -131,7 +131,7 @@ impl Machine {
     fn handle_echo(&mut self, from: MachineId, echo: Echo) {
         let env = &mut self.env;
         let Verdict { has_restarted, refused_twin } =
-            env.peers.handle_echo(env.now, from, echo, &mut env.rng);
+            env.net.peers.handle_echo(env.now, from, echo, &mut env.net.rng);
         if refused_twin {
             env.identity.twins.note(from, env.now);
             env.moments |= Moment::TwinRefused;
@@ -150,7 +150,7 @@ impl Machine {
             env.wants_tick |= message.may_begin_chores();
         }
         if message.is_response() {
-            env.peers.handle_response(env.now, from);
+            env.net.peers.handle_response(env.now, from);
         }
         match message {
             Message::Challenge(_) | Message::Echo(..) | Message::Refused => {}
@@ -162,14 +162,16 @@ impl Machine {
             Message::Evicted => env.identity.twins.note(from, env.now),
             Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
             Message::MachineHeartbeat(vitals) => {
-                env.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
+                env.net.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
                 // Waking costs most with cold caches, so crowded mates fall into step, and hear each other just after their ticks.
                 env.wants_tick |=
                     !vitals.ext.is_quiescent || (env.is_crowded && self.beat.is_half_due(env.now));
-                if env.peer_clocks.issuer_of(from).map(|issuer| issuer.start) == env.peers.start_of(from) {
-                    env.peer_clocks.handle_heartbeat(from, &vitals);
+                if env.peer_clocks.issuer_of(from).map(|issuer| issuer.start) == env.peers.start_of(from)
+                    && let Some((theirs, ours)) = vitals.echoed_times()
+                {
+                    env.peer_clocks.set_ceiling(from, theirs, ours);
                 }
-                env.health.handle_vitals(from, vitals, env.clock.latest_time(env.now))
+                env.net.health.handle_vitals(from, vitals, env.clock.latest_time(env.now))
             }
             Message::Replica(group, digest, message) => match self.replicas.active_mut(group) {
                 Some(replica) => replica.handle_message(from, digest, message, env),
@@ -242,25 +244,25 @@ impl Machine {
             Message::LeaderStatus(group, outlook) => {
                 self.replicas.roll_call.hear(group, outlook);
                 self.upkeep.electorate.roll_call.hear(group, outlook);
-                env.leader_cache.hear(group, from, outlook, env.now, &env.roster)
+                env.net.leader_cache.hear(group, from, outlook, env.net.cx.now, &env.net.cx.roster)
             }
             Message::Demand(demand) => match (&mut self.planner, env.roster.home()) {
                 (Some(planner), _) => planner.handle_demand(*demand, env.now),
-                (None, home) => {
-                    env.send(from, Message::LeaderStatus(home, self.replicas.outlook_for_searches(home, env)))
-                }
+                (None, home) => env
+                    .net
+                    .send(from, Message::LeaderStatus(home, self.replicas.outlook_for_searches(home, env))),
             },
             Message::Orders(orders) => {
                 if let Some(replica) = self.replicas.active_mut(orders.group) {
                     replica.handle_orders(*orders);
                 }
             }
-            Message::Ping => env.peers.send_by(from, Message::Here, env.now + PONG_DEFERRAL),
+            Message::Ping => env.net.peers.send_by(from, Message::Here, env.now + PONG_DEFERRAL),
             Message::Here => {}
             Message::Ballast(ballast) => Health::handle_ballast(*ballast, env),
             Message::Survey(message) => {
                 env.wants_tick = true;
-                self.survey.handle(from, message, &self.replicas.current_states(env), env)
+                self.survey.handle(from, message, &self.replicas.current_states(env), &self.copies, env)
             }
             Message::Relay(_) if env.is_held(Chore::Relays) => {}
             Message::Relay(message) => self.relays.handle(from, message, &mut self.copies, env),
@@ -307,10 +309,21 @@ impl Machine {
         self.link_closed = true;
     }
 
+    /// Stops waiting for the late machines whose computers are gone. A kernel acknowledges however late its process runs, so
+    /// `is_unacknowledged` says whether TCP has had to send a peer something again, and in vain. Call it before each poll.
+    #[inline]
+    pub fn look_for_lost_hosts(&mut self, now: Time, is_unacknowledged: impl Fn(MachineId) -> bool) {
+        self.env.set_time(now);
+        for peer in self.env.net.peers.withdraw_slack(now, is_unacknowledged) {
+            self.replicas.handle_link_closed(peer, &mut self.env);
+        }
+    }
+
     /// Packs the queued messages into envelopes, none of which is larger than a frame.
     pub(super) fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
         let is_silent = self.stands_aside() || self.is_leaving();
-        let Env { me, start, peers, peer_clocks, roster, counters, clock, now, limits, .. } = &mut self.env;
+        let Network { cx, peers, peer_clocks, counters, .. } = &mut self.env.net;
+        let Context { me, start, roster, clock, now, limits, .. } = cx;
         let slack_ms = peers.lenience().as_millis() as u16;
         let most_bytes = limits.frame_bytes - Envelope::HEADER_BYTES;
         let mut too_large = Vec::new();

@@ -13,12 +13,15 @@ mod messages;
 mod operator;
 pub(crate) mod overload;
 mod parcels;
+mod placement;
 mod purges;
 #[cfg(test)]
 mod races;
 mod replicas;
 mod requests;
+mod room;
 mod shards;
+mod site;
 pub(crate) mod snapshots;
 mod summaries;
 #[cfg(test)]
@@ -42,6 +45,7 @@ use self::identity::roster_sync::RosterSync;
 use self::inspection::Inspections;
 use self::overload::intake::Intake;
 use self::parcels::ParcelLookups;
+use self::placement::Placement;
 use self::purges::Purges;
 use self::replicas::Replicas;
 use self::shards::Shards;
@@ -75,7 +79,7 @@ use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
 use crate::persist::Cache;
 use crate::roster::Roster;
-use crate::routing::{Copies, Inquirers, Owner, Relays, SearchContext, Searches, Survey};
+use crate::routing::{Copies, Inquirers, Neighbours, Owner, Relays, SearchContext, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered};
 use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
@@ -109,11 +113,13 @@ pub struct Machine {
     intake: Intake,
     searches: Searches,
     copies: Copies,
+    neighbours: Neighbours,
     relays: Relays,
     survey: Survey,
     gossiper: Gossiper,
     /// Exists while this machine leads the roster's group.
     planner: Option<Planner>,
+    placement: Option<Placement>,
     upkeep: RosterSync,
     shards: Shards,
     rivals: Rivals,
@@ -164,27 +170,52 @@ impl Machine {
         } = Recovery::new(recovered, roster, start);
         let elector = Elector::new(log.found_pledge(), (me, start), &roster);
         let roster_check = RosterCheck::new(now, (me, start), &roster);
-        let mut env = Env {
+        let cx = env::Context {
             me,
             address,
             start,
             now,
             polls: 0,
             congested: Vec::new(),
-            rng: fastrand::Rng::with_seed(start.0),
             roster: Arc::new(roster),
             sealed,
             limits,
             clock: Clock::new(now, clock, uptime),
             time_of_day: TimeOfDay::default(),
+            holds: BTreeMap::new(),
+            is_crowded: false,
+        };
+        let net = env::Network {
+            cx,
+            rng: fastrand::Rng::with_seed(start.0),
             health: Default::default(),
             counters: Default::default(),
             moments: Moments::new(),
-            holds: BTreeMap::new(),
             peers: Default::default(),
             peer_clocks: Default::default(),
             overlay: Default::default(),
             leader_cache: Default::default(),
+            load: env::Load {
+                loads: Default::default(),
+                allowance: Default::default(),
+                gauge: Default::default(),
+                offload: Default::default(),
+                phases: Default::default(),
+                utilization: Default::default(),
+                throttle: Default::default(),
+                held_by_leaders: Default::default(),
+                session_memory: Default::default(),
+            },
+            answered: Vec::new(),
+            replies: Vec::new(),
+            errands: Vec::new(),
+            petitions: LivenessReports::default(),
+            heartbeat_now: true,
+            wants_tick: true,
+            wake: now,
+        };
+        let mut env = Env {
+            net,
             identity: env::Identity {
                 roster_lease: Default::default(),
                 removal_logged_in: Default::default(),
@@ -198,30 +229,13 @@ impl Machine {
                 receipt_tags: Default::default(),
                 witness: Witness::new(receipts),
             },
-            load: env::Load {
-                loads: Default::default(),
-                gauge: Default::default(),
-                offload: Default::default(),
-                phases: Default::default(),
-                throttle: Default::default(),
-                held_by_leaders: Default::default(),
-                session_memory: Default::default(),
-            },
             storage: env::Storage { log, pages, cache: Cache::new(cache_bytes) },
             audit,
-            answered: Vec::new(),
-            replies: Vec::new(),
-            errands: Vec::new(),
-            petitions: LivenessReports::default(),
-            heartbeat_now: true,
-            wants_tick: true,
-            is_crowded: false,
-            wake: now,
         };
         env.health.watermark = watermark;
-        env.overlay.follow_roster(&env.roster, me);
+        env.net.overlay.follow_roster(&env.net.cx.roster, me);
         if env.roster.machines.len() == 1 {
-            env.clock.hear(now, clock);
+            env.net.cx.clock.hear(now, clock);
         }
         Machine {
             shards: Shards::new(&mut env),
@@ -229,10 +243,12 @@ impl Machine {
             intake: Intake::default(),
             searches: Searches::new(&mut env.rng),
             copies: Copies::default(),
+            neighbours: Neighbours::default(),
             relays: Relays::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
             planner: None,
+            placement: None,
             upkeep: RosterSync::new(&env),
             rivals: Rivals::default(),
             leaving: Leaving::default(),
@@ -264,10 +280,10 @@ impl Machine {
         env.set_time(now);
         match event {
             DiskEvent::Logged(seq) => {
-                env.load.throttle.note_wait(env.storage.log.lag(now));
+                env.net.load.throttle.note_wait(env.storage.log.lag(now));
                 env.storage.log.handle_logged(seq, now);
                 env.identity.elector.handle_logged(seq);
-                self.replicas.handle_logged(env);
+                self.replicas.handle_logged(&env.storage);
             }
             DiskEvent::Stored => {
                 if env.storage.pages.handle_stored() {
@@ -320,7 +336,7 @@ impl Machine {
 
     /// What the machine's wall clock shows, however wrong. Until it is first called, nothing expires.
     pub fn handle_time_of_day(&mut self, reading: TimeOfDay) {
-        self.env.time_of_day = reading;
+        self.env.net.cx.time_of_day = reading;
     }
 
     /// The driver's measure, about once a second, of the share of the time in which this machine's thread
@@ -346,16 +362,35 @@ impl Machine {
 
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
-        self.intake = Intake::new(queue);
-        self.env.load.throttle.note_queue(queue.delay);
-        self.env.load.gauge.handle_queue(queue, self.env.now, &self.env.limits);
+        self.intake.handle_queue(queue);
+        self.env.net.load.throttle.note_queue(self.env.net.cx.now, queue.delay);
+        self.env.net.load.gauge.handle_queue(queue, self.env.net.cx.now, &self.env.net.cx.limits);
+    }
+
+    /// Says how long the next request, which is this client's, has waited in that queue. Otherwise that is taken to be its usual delay.
+    #[inline]
+    pub fn handle_wait(&mut self, client: ClientId, waited: std::time::Duration) {
+        self.intake.handle_wait(client, waited);
+        self.env.load.phases.note_request();
+    }
+
+    /// Takes the `length` of the driver's turn that has just ended. That tells how much of its capacity the machine uses.
+    #[inline]
+    pub fn handle_turn(&mut self, length: std::time::Duration) {
+        let (now, load) = (self.env.now, &mut self.env.net.load);
+        load.utilization.handle_turn(now, load.phases.end_turn(), length);
+    }
+
+    /// Takes the share of the time in which the average I/O thread has lately worked, for the same purpose.
+    pub fn handle_io_share(&mut self, share: f32) {
+        self.env.load.utilization.handle_io_share(share);
     }
 
     /// The machines to which the driver has much still to send, once in each turn. The answers to their reads wait, or
     /// heartbeats would be delayed and dropped behind them.
     pub fn handle_congestion(&mut self, machines: impl Iterator<Item = MachineId>) {
-        self.env.congested.clear();
-        self.env.congested.extend(machines);
+        self.env.net.cx.congested.clear();
+        self.env.net.cx.congested.extend(machines);
     }
 
     /// The driver's measure, a few times a second, of the share of the time in which the busiest of the threads that
@@ -406,12 +441,12 @@ impl Machine {
 
     /// Gives the computer's uptime at [`Time::ZERO`], before any envelope. With it, a restart costs the cluster's clock no time.
     pub fn handle_uptime(&mut self, uptime: Uptime) {
-        self.env.clock.catch_up(uptime);
+        self.env.net.cx.clock.catch_up(uptime);
     }
 
     /// Says whether the computer has so many machines for each core that they must wake one another less often.
     pub fn handle_crowding(&mut self, is_crowded: bool) {
-        self.env.is_crowded = is_crowded;
+        self.env.net.cx.is_crowded = is_crowded;
     }
 
     /// How much room the disk has left. It is only reported to operators.
@@ -419,9 +454,9 @@ impl Machine {
         self.env.health.free_bytes = bytes;
     }
 
-    /// Notes how much more the disk can take before it counts as full.
-    pub fn note_headroom(&mut self, bytes: Option<u64>) {
-        self.env.health.headroom_bytes = bytes;
+    /// Notes how much of its disk the machine uses, and how much more it could.
+    pub fn note_space(&mut self, space: Option<crate::storage::DiskSpace>) {
+        self.env.health.space = space;
     }
 
     /// What the disk has found of its own files. It is only reported.
@@ -437,7 +472,7 @@ impl Machine {
     /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.set_time(now);
-        self.env.polls += 1;
+        self.env.net.cx.polls += 1;
         self.reported_bytes.clear();
         if self.beat.take_tick(now, self.env.wants_tick) {
             self.tick();
@@ -457,14 +492,12 @@ impl Machine {
             effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
         }
         self.post_envelopes(effects);
-        let replies = self
-            .env
-            .replies
-            .drain(..)
-            .inspect(|(_, response)| self.env.load.gauge.handle_reply(&response.outcome, now));
-        effects
-            .extend(replies.map(|(client, response)| Effect::Reply(client, self.intake.annotate(response))));
-        self.env.load.phases.end_poll(&self.env.limits);
+        for (client, response) in &mut self.env.net.replies {
+            self.env.net.load.gauge.handle_reply(&response.outcome, now);
+            self.intake.annotate(*client, response);
+        }
+        effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
+        self.env.net.load.phases.end_poll(&self.env.net.cx.limits);
         let wake = self.env.wake.min(self.env.peers.next_due());
         self.env.peers.lateness.expect(wake.max(now));
         wake
@@ -492,12 +525,12 @@ impl Machine {
             }
             self.env.wake = self.beat.due_at(self.env.wants_tick);
             self.poll_parts();
-            self.to_self = self.env.peers.take_queued(self.env.me);
+            self.to_self = self.env.net.peers.take_queued(self.env.me);
             if self.to_self.is_empty() && self.env.answered.is_empty() {
                 return;
             }
         }
-        self.env.wake_at(self.env.now);
+        self.env.net.wake_at(self.env.now);
     }
 
     fn tick(&mut self) {
@@ -508,20 +541,19 @@ impl Machine {
             && env.health.is_at_rest(env.now)
             && !env.identity.roster_check.is_pending()
             && self.replicas.iter().all(|replica| replica.is_stash() || replica.is_at_rest(env));
-        env.peers.lateness.set_quiescent(env.now, is_quiescent);
+        env.net.peers.lateness.set_quiescent(env.now, is_quiescent);
         env.wants_tick = !is_quiescent;
         env.storage.pages.fit_into(env.storage.cache.spare_bytes());
         env.storage.pages.tick(env.now);
-        env.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
+        env.net.load.throttle.tick(env.now, env.storage.pages.is_store_busy());
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();
         env.storage.pages.test_failing_disk(env.now);
         let disk = DiskProgress::measure(Checkpoints::is_falling_behind(env), env);
-        if env.health.tick(env.now, disk, &env.peers) {
+        if env.net.health.tick(env.now, disk, &env.net.peers) | Health::examine(env) {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
         }
-        Health::examine(env);
-        env.peers.forget_unlisted(env.now, &env.roster);
+        env.net.peers.forget_unlisted(env.net.cx.now, &env.net.cx.roster);
         self.replicas.tick(env);
         self.purges.tick(&mut self.replicas, env);
         self.upkeep.tick(&self.replicas, env);
@@ -532,12 +564,13 @@ impl Machine {
         } else {
             self.planner = None;
         }
+        self.placement.take_if(|placement| placement.tick(&self.copies, env));
         LivenessReports::tick(env);
         Alarms::tick(env);
         Witness::tick(env);
         self.audit_spread.tick(self.replicas.count_leaderless(env), env);
         self.relays.tick(&mut self.copies, env);
-        self.survey.tick(&self.replicas.current_states(env), env);
+        self.survey.tick(&self.replicas.current_states(env), &self.copies, env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
         self.gossiper.tick(digest, self.replicas.has_no_majority(env), env);
         self.stop_other_shards();
@@ -587,7 +620,7 @@ impl Machine {
         self.large_envelopes.poll(&mut self.env);
         Health::poll(&mut self.env);
         let env = &mut self.env;
-        let ask_at = env.leader_cache.poll(env.now, &env.roster, &mut env.peers);
+        let ask_at = env.net.leader_cache.poll(env.net.cx.now, &env.net.cx.roster, &mut env.net.peers);
         env.wake_at(ask_at);
     }
 

@@ -1,21 +1,26 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
-use rightlink_wire::{Explanation, Failure, FailureKind, Outcome, Reason, Response, Route, Validity, words};
+use rightlink_wire::{
+    Explanation, Failure, FailureKind, Outcome, Reason, Response, Route, SnapshotWish, Snapshots, Validity,
+    words,
+};
 
 use super::Machine;
+use super::placement::Placement;
 use super::requests::introduction;
 use super::tickets::Lead;
 use crate::ClientId;
 use crate::Format;
-use crate::admin::Setting;
 use crate::admin::{
     AdminReply, AdminRequest, CopyReport, MAX_RUN_DIGESTS, MachineStatus, MachineStatusExt, Move,
     RevocationsVersion,
 };
+use crate::admin::{Chore, LoadedDepot, MOST_LOADED_DEPOTS, Setting};
 use crate::base::codec;
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
+use crate::cluster::gossip::Gossiper;
 use crate::cluster::identity::elector::Elector;
 use crate::cluster::leader_cache::Target;
 use crate::message::Message;
@@ -24,13 +29,16 @@ use crate::message::query::{Ask, Origin, Query, Question};
 use crate::ops::index::entry;
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
-use crate::roster::{Change, Hold, Place, is_roster_group};
+use crate::roster::{Change, Hold, Place, SiteChange, is_roster_group};
 use crate::routing::Owner;
 
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
 const EXTENTS_PER_PAGE: usize = 32;
 /// A machine that is cut off from more groups than this is reported all the same.
 const UNREACHABLE_GROUPS_SHOWN: usize = 8;
+
+/// For how long a snapshot that is opened in a turn is kept, unless it is renewed or becomes a standby's point.
+const LEASE_IN_TURN: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// A request of a few bytes can ask for a report of a megabyte. One party is given this much of those between two polls.
 const REPORT_BYTES_A_POLL: usize = 8 << 20;
@@ -44,7 +52,7 @@ pub(crate) enum Sequel {
     Refer(Outcome, Option<Route>),
     /// Some group's leader must answer it.
     Search(Ask),
-    /// It is answered once its leaves have been read.
+    /// It is answered later, such as once its leaves have been read.
     Inspecting,
 }
 
@@ -70,7 +78,10 @@ impl Machine {
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => {
                 let ticket = Some(self.tickets.issue(self.roster_lead()));
-                self.env.replies.push((client, Response { ticket, ..self.env.response(id, reply.into()) }));
+                self.env
+                    .net
+                    .replies
+                    .push((client, Response { ticket, ..self.env.net.response(id, reply.into()) }));
             }
             Ok(Sequel::Search(Ask::Roster(
                 change @ (Change::Set(_)
@@ -83,9 +94,11 @@ impl Machine {
                 let response = Response { route: route.map(Box::new), ..self.env.response(id, outcome) };
                 self.env.replies.push((client, response));
             }
-            Ok(Sequel::Search(ask)) => {
-                self.search(Owner::Client { client, id, caller: None, has_route: false }, ask, deadline)
-            }
+            Ok(Sequel::Search(ask)) => self.search(
+                Owner::Client { client, id, caller: None, has_route: false, wants_neighbours: false },
+                ask,
+                deadline,
+            ),
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }
@@ -153,7 +166,7 @@ impl Machine {
         let refusal =
             Outcome::failed(FailureKind::Busy, "the leader of the roster's group could not be reached");
         let route = introduction(home, &[next], env).map(Box::new);
-        env.replies.push((client, Response { route, ..env.response(id, refusal) }));
+        env.net.replies.push((client, Response { route, ..env.net.response(id, refusal) }));
     }
 
     fn obey(&mut self, request: AdminRequest, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {
@@ -166,7 +179,16 @@ impl Machine {
         }
         self.unless_withdrawn(request.is_for_fork())?;
         Ok(match request {
-            AdminRequest::Roster => Sequel::Reply(AdminReply::Roster(Box::new(roster.without_receipt_key()))),
+            AdminRequest::RosterFor(asker) if !Gossiper::may_send_roster(asker, &self.env) => {
+                return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
+            }
+            AdminRequest::Roster | AdminRequest::RosterFor(_) => {
+                Sequel::Reply(AdminReply::Roster(Box::new(roster.without_receipt_key())))
+            }
+            AdminRequest::TryDisk => {
+                self.env.storage.log.sync_if_idle();
+                done
+            }
             AdminRequest::Naming(_) => {
                 return Err(invalid("only a server knows what its callers have named"));
             }
@@ -209,6 +231,22 @@ impl Machine {
                     }
                     None => change(Change::Set(Setting::Release(name))),
                 }
+            }
+            AdminRequest::Site => Sequel::Reply(AdminReply::Site(roster.site().status())),
+            AdminRequest::ChangeSite(turn, mut wish) => {
+                roster.require(Format::V10, "a standby").map_err(invalid)?;
+                if let SiteChange::Pause { until, .. } = &mut *wish {
+                    until.0 =
+                        self.env.clock.read(self.env.now).0 + SiteChange::LONGEST_PAUSE.as_millis() as u64;
+                }
+                change(Change::Site(turn, wish))
+            }
+            AdminRequest::OpenInTurn(turn, keys) => {
+                roster.require(Format::V10, "a snapshot").map_err(invalid)?;
+                check_range(&keys)?;
+                let request = Snapshots::of(&keys, SnapshotWish::Open(LEASE_IN_TURN));
+                self.snapshot_rounds.begin(asker, &request, Some(turn), &mut self.env);
+                Sequel::Inspecting
             }
             AdminRequest::NoteBackup(age) => {
                 let now = self.env.time_of_day;
@@ -272,9 +310,10 @@ impl Machine {
                 check_range(&keys)?;
                 Sequel::Search(Ask::Scatter(keys))
             }
+            AdminRequest::PlaceEdges(depots) => self.place_edges(depots, asker)?,
             AdminRequest::EmptyLeaving { group, keys } => self.check_emptying(group, keys)?,
             AdminRequest::Hold(chore, span) => {
-                self.env.holds.insert(chore, self.env.now + span);
+                self.env.net.cx.holds.insert(chore, self.env.net.cx.now + span);
                 done
             }
             AdminRequest::Vouch => {
@@ -288,6 +327,26 @@ impl Machine {
             AdminRequest::Recover(request) => self.recover(request)?,
             AdminRequest::Revocations { known } => self.revocations(known),
         })
+    }
+
+    fn place_edges(&mut self, depots: Vec<LoadedDepot>, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {
+        if depots.len() > MOST_LOADED_DEPOTS || depots.iter().any(|it| it.last_key.len() > MAX_KEY_BYTES) {
+            return Err(invalid(format!(
+                "name at most {MOST_LOADED_DEPOTS} depots, each by one of its keys"
+            )));
+        }
+        if self.env.format() < Format::V10
+            || self.env.is_held(Chore::Moves)
+            || self.env.is_held(Chore::Balance)
+        {
+            return Ok(Sequel::Reply(AdminReply::Done));
+        }
+        if self.placement.is_some() {
+            return Err(Outcome::failed(FailureKind::Busy, "the edges of another load are being placed"));
+        }
+        (self.placement, self.env.wants_tick) =
+            (Some(Placement::new(asker, depots, &self.copies, &self.env)), true);
+        Ok(Sequel::Inspecting)
     }
 
     /// A machine that is cut off may have missed a new table, so it does not say that there is none.
@@ -405,11 +464,12 @@ impl Machine {
                 awaits_enrolment: self.awaits_enrolment(),
                 is_suspect: self.is_suspect_elector(),
                 trail_passed_over: self.audit_spread.passed_over().to_vec(),
-                awaits_trail: self.audit_spread.is_catching_up(&self.env),
+                awaits_trail: self.audit_spread.is_catching_up(&self.env.storage),
                 owes_trail: self
                     .audit_spread
                     .hand_over
                     .is_owed(self.replicas.count_leaderless(&self.env), &self.env),
+                utilization_percent: self.env.load.utilization.percent(),
                 has_met_overload: self.env.load.gauge.has_refused(self.env.now),
                 elector: self.env.identity.elector.answer(&self.env.roster).map(|(id, _)| id),
             },

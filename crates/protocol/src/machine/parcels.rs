@@ -18,7 +18,7 @@ use rightlink_wire::{Failure, FailureKind, Outcome, Reason, Receipt, Seen, Where
 use self::lookup::{Lookup, OF_ENTRIES};
 use self::rounds::{Guest, Rounds};
 use crate::base::identity::history::Prefix;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Reaches;
@@ -91,7 +91,7 @@ impl ParcelLookups {
     }
 
     /// Takes a question that is [for the host](IndexAsk::is_for_host).
-    pub fn host(&mut self, machine: MachineId, ticket: Ticket, ask: &IndexAsk, env: &mut Env) {
+    pub fn host(&mut self, machine: MachineId, ticket: Ticket, ask: &IndexAsk, env: &mut Network) {
         if let IndexAsk::Reach(group, reach) = ask {
             let outcome = self.reaches.note(*group, reach.clone(), env.now);
             env.answer_search(machine, ticket, Answer::Done { outcome, found: None });
@@ -101,13 +101,13 @@ impl ParcelLookups {
     }
 
     /// The machine that leads the roster's group must call this.
-    pub fn tick_as_host(&mut self, env: &Env) {
+    pub fn tick_as_host(&mut self, env: &Context) {
         self.rounds.keep_watermark(env);
     }
 
     /// Begins what is due, and returns the searches that the machine must make.
     #[inline]
-    pub fn poll(&mut self, env: &mut Env) -> Vec<(Owner, Ask, Seen)> {
+    pub fn poll(&mut self, env: &mut Network) -> Vec<(Owner, Ask, Seen)> {
         self.rounds.poll(&mut self.wanted, env);
         while self.reading.len() < MAX_READING
             && let Some(mut lookup) = self.ready.pop_front()
@@ -129,7 +129,7 @@ impl ParcelLookups {
         search: (PassId, Option<GroupId>),
         outcome: Outcome,
         receipt: Option<Receipt>,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         self.rounds.handle_outcome(search, outcome, receipt, &mut self.ready, env);
     }
@@ -141,7 +141,7 @@ impl ParcelLookups {
         id: LookupId,
         search: u16,
         outcome: &mut Outcome,
-        env: &mut Env,
+        env: &mut Network,
     ) -> Option<(ClientId, u64)> {
         let Outcome::Failed(failure) = outcome else { return None };
         if search != OF_ENTRIES
@@ -163,7 +163,7 @@ impl ParcelLookups {
         search: u16,
         outcome: Outcome,
         receipt: Option<Receipt>,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let Some(mut lookup) = self.reading.remove(&id) else { return };
         if matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::RolledBack) {
@@ -178,7 +178,13 @@ impl ParcelLookups {
     }
 
     /// Begins these searches, or the next step if none is awaited. After the last it replies.
-    fn proceed(&mut self, id: LookupId, mut lookup: Box<Lookup>, mut asks: Vec<(u16, Ask)>, env: &mut Env) {
+    fn proceed(
+        &mut self,
+        id: LookupId,
+        mut lookup: Box<Lookup>,
+        mut asks: Vec<(u16, Ask)>,
+        env: &mut Network,
+    ) {
         while lookup.awaited + asks.len() == 0 {
             let Some(next) = lookup.next_step(env) else {
                 let (client, request) = lookup.asker;

@@ -17,7 +17,7 @@ use rightlink_wire::ordinary_keys;
 
 use super::replicas::Replicas;
 use crate::admin::{Purge, PurgeProgress};
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::persist::Unread;
 use crate::replica::Replica;
 use crate::state::{Node, Nodes};
@@ -79,7 +79,7 @@ impl Purges {
         purge: Purge,
         replicas: &Replicas,
         files: FileTrouble,
-        env: &mut Env,
+        env: &mut Network,
     ) -> PurgeProgress {
         if self.by_id.get(&purge.id).is_none_or(|running| purge.wipes && !running.wipes) {
             if self.by_id.values().filter(|running| !matches!(running.step, Step::Done)).count()
@@ -125,7 +125,7 @@ impl Purges {
                 let Some(replica) = replicas.get_mut(group).filter(|replica| !replica.is_halted()) else {
                     return false;
                 };
-                rewrite.step(keys, replica, env).map_err(|found| *obstacle = found).is_err()
+                rewrite.step(keys, replica, &mut env.storage).map_err(|found| *obstacle = found).is_err()
             });
             *leaves_remains =
                 replicas.iter().any(|it| it.is_halted() && it.core().state.nodes.leaf_count() > 0);
@@ -144,7 +144,7 @@ impl Purges {
 
     /// Returns the request for a wipe, once the disk has been given the checkpoints that must come before it.
     #[inline]
-    pub fn take_wipe(&mut self, env: &Env) -> Option<DiskRequest> {
+    pub fn take_wipe(&mut self, env: &Network) -> Option<DiskRequest> {
         let is_due = |running: &&mut Running| matches!(running.step, Step::Checkpoints(due) if due <= env.counters.checkpoints);
         let running = self.by_id.values_mut().find(is_due)?;
         self.wipes += 1;
@@ -189,12 +189,20 @@ impl Running {
 
 impl Rewrite {
     /// Does one tick's work. The error says what the replica is waiting for, as the rest of a sentence about its machine.
-    fn step(&mut self, keys: &RangeSet, replica: &mut Replica, env: &mut Env) -> Result<(), &'static str> {
+    fn step(
+        &mut self,
+        keys: &RangeSet,
+        replica: &mut Replica,
+        storage: &mut Storage,
+    ) -> Result<(), &'static str> {
         let (applied, is_sending) = (replica.core().consensus.applied().index, replica.is_sending());
         let state = replica.state_mut();
         if applied < self.applied || !state.staged.is_clear() {
             self.cursor = Some(Key::first());
             return Err("is catching up");
+        }
+        if self.revision.is_none() {
+            state.nodes.redo_mut().flush_to(applied);
         }
         let (revision, indexed) =
             (*self.revision.get_or_insert(state.ledger.last_revision()), &state.ledger.ext.indexed);
@@ -207,21 +215,21 @@ impl Rewrite {
         {
             return Err("is waiting for the parcel index");
         }
-        if env.storage.pages.is_store_busy() || !env.storage.log.room.may_rewrite() {
+        if storage.pages.is_store_busy() || !storage.log.room.may_rewrite() {
             return Err("has a disk that is too busy or too full to write leaves");
         }
         if self.reading.is_empty() {
             self.look_further(keys, &state.nodes);
         }
         let mut obstacle = "is writing leaves again";
-        self.reading.retain_mut(|rest| match rewrite_first(rest, keys, &mut state.nodes, env) {
+        self.reading.retain_mut(|rest| match rewrite_first(rest, keys, &mut state.nodes, storage) {
             Ok(has_more) => has_more,
             Err(found) => {
                 obstacle = found;
                 true
             }
         });
-        if self.cursor.is_some() || !self.reading.is_empty() {
+        if self.cursor.is_some() || !self.reading.is_empty() || state.nodes.redo().is_flushing() {
             Err(obstacle)
         } else if is_sending {
             Err("is sending a copy")
@@ -268,7 +276,7 @@ fn rewrite_first(
     rest: &mut Fences,
     keys: &RangeSet,
     nodes: &mut Nodes,
-    env: &mut Env,
+    storage: &mut Storage,
 ) -> Result<bool, &'static str> {
     let describe = |unread| match unread {
         Unread::Reading(_) => "is reading leaves",
@@ -279,13 +287,13 @@ fn rewrite_first(
         return Err("has a leaf in a handoff");
     }
     let (key, high, is_suspect) = (node.key(), node.fences().high.clone(), has_suspect_pages(node, keys));
-    let pages = &mut env.storage.pages;
+    let pages = &mut storage.pages;
     if node.ext.past.is_clipped() {
         nodes.set_past(&key, node.rewritten_past(pages).map_err(describe)?);
     }
     if is_suspect {
         let point = Point::At(&key.1);
-        nodes.fetch(point, pages, &mut env.storage.cache).expect("the leaf is here").1.map_err(describe)?;
+        nodes.fetch(point, pages, &mut storage.cache).expect("the leaf is here").1.map_err(describe)?;
         nodes.rearrange(point, |leaf| leaf.flatten());
     }
     let Some(low) = high.key().filter(|low| rest.contains(low)) else { return Ok(false) };

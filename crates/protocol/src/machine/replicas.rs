@@ -7,11 +7,12 @@ use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
+use super::room::FreshStart;
 use crate::admin::ReplicaStatus;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
 use crate::checkpoint::restart::RecoveredReplica;
-use crate::env::Env;
+use crate::env::{Context, Env, Network, Storage};
 use crate::message::Message;
 use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::message::identity::Seniority;
@@ -31,6 +32,7 @@ pub struct Replicas {
     checkpoints: Checkpoints,
     started_at: Time,
     pub roll_call: RollCall,
+    fresh_start: FreshStart,
 }
 
 impl Replicas {
@@ -42,15 +44,16 @@ impl Replicas {
         recovered.keys().for_each(|&group| checkpoints.remove_nodes(group, usize::MAX, env));
         let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
-        by_group.values().for_each(|replica| replica.spare_mark(env));
-        let (dropped, roll_call) = Default::default();
-        let mut replicas = Replicas { by_group, dropped, checkpoints, started_at: env.now, roll_call };
+        by_group.values().for_each(|replica| replica.spare_mark(&mut env.storage));
+        let (dropped, roll_call, fresh_start) = Default::default();
+        let mut replicas =
+            Replicas { by_group, dropped, checkpoints, started_at: env.now, roll_call, fresh_start };
         replicas.follow_roster(env);
         replicas
     }
 
     /// How good this process's title to the machine is, should a peer meet another.
-    pub fn seniority(&self, env: &Env) -> Seniority {
+    pub fn seniority(&self, env: &Context) -> Seniority {
         let incarnation = self.iter().filter_map(|replica| replica.incarnation(env.me)).max();
         let started = env.time_of_day.earlier_by(env.now - self.started_at);
         let is_proven = self.iter().any(Replica::is_proven);
@@ -105,29 +108,29 @@ impl Replicas {
             .max_by_key(Fact::link)
     }
 
-    pub fn outlook(&self, group: GroupId, env: &Env) -> LeaderStatus {
+    pub fn outlook(&self, group: GroupId, env: &Network) -> LeaderStatus {
         self.get(group).map_or(LeaderStatus::NoMajority, |replica| replica.outlook(env))
     }
 
-    pub fn outlook_for_searches(&self, group: GroupId, env: &Env) -> LeaderStatus {
+    pub fn outlook_for_searches(&self, group: GroupId, env: &Network) -> LeaderStatus {
         self.get(group).map_or(LeaderStatus::NoMajority, |replica| replica.outlook_for_searches(env))
     }
 
     /// Tells the machine's searches of the leaders that its own replicas are in touch with or expect. Otherwise it would go
     /// on refusing the keys of a group that is back, until its next round of questions.
-    pub fn report_sought_leaders(&self, env: &mut Env) {
+    pub fn report_sought_leaders(&self, env: &mut Network) {
         for (&group, replica) in &self.by_group {
             if env.leader_cache.is_seeking(group)
                 && let outlook @ (LeaderStatus::Leading | LeaderStatus::Following(_) | LeaderStatus::Electing) =
                     replica.outlook_for_searches(env)
             {
-                env.leader_cache.hear(group, env.me, outlook, env.now, &env.roster);
+                env.leader_cache.hear(group, env.cx.me, outlook, env.cx.now, &env.cx.roster);
             }
         }
     }
 
     /// Returns the replica that leads the most requests.
-    pub fn busiest_leader(&self, env: &Env) -> Option<&Replica> {
+    pub fn busiest_leader(&self, env: &Network) -> Option<&Replica> {
         let rate = |replica: &Replica| {
             env.load.loads.get(replica.core().state.group()).map_or(0.0, |load| load.rate)
         };
@@ -135,20 +138,20 @@ impl Replicas {
     }
 
     /// Whether this machine has replicas, and not one of them hears a majority.
-    pub fn has_no_majority(&self, env: &Env) -> bool {
+    pub fn has_no_majority(&self, env: &Network) -> bool {
         self.active().next().is_some()
             && self.active().all(|replica| replica.outlook(env) == LeaderStatus::NoMajority)
     }
 
     /// Counts the replicas that neither lead nor hear a leader.
-    pub fn count_leaderless(&self, env: &Env) -> usize {
+    pub fn count_leaderless(&self, env: &Network) -> usize {
         let is_led = |outlook| matches!(outlook, LeaderStatus::Leading | LeaderStatus::Following(_));
         self.active().filter(|replica| !is_led(replica.outlook(env))).count()
     }
 
     /// Whether this machine is a poor judge of the groups that do not answer it. A mate that has run late is taken for alive for
     /// seconds, and a search gives up sooner than that. So only one that was heard just now shows that the network works.
-    pub fn may_be_cut_off(&self, env: &Env) -> bool {
+    pub fn may_be_cut_off(&self, env: &Network) -> bool {
         let is_heard = |id| id == env.me || env.peers.heard_within(env.peers.silence(), env.now, id);
         let is_in_touch = |replica: &Replica| match replica.outlook(env) {
             LeaderStatus::NoMajority => false,
@@ -166,25 +169,25 @@ impl Replicas {
     }
 
     /// The group's state, if this machine leads it and has applied all that came before its term.
-    pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, LeaderStatus> {
+    pub fn current_state(&self, group: GroupId, env: &Network) -> Result<&GroupState, LeaderStatus> {
         match (self.outlook(group, env), self.get(group).map(Replica::core)) {
             (LeaderStatus::Leading, Some(core)) if core.is_current() => Ok(&core.state),
             (outlook, _) => Err(outlook),
         }
     }
 
-    pub fn current_states(&self, env: &Env) -> Vec<&GroupState> {
+    pub fn current_states(&self, env: &Network) -> Vec<&GroupState> {
         self.by_group.keys().filter_map(|&group| self.current_state(group, env).ok()).collect()
     }
 
-    pub fn newer_roster(&self, env: &Env) -> Option<Roster> {
+    pub fn newer_roster(&self, env: &Context) -> Option<Roster> {
         let roster = self.get(env.roster.home())?.core().state.ledger.roster.as_ref();
         roster.filter(|roster| roster.edition > env.roster.edition).cloned()
     }
 
     /// Whether the roster's group can have committed nothing that is not applied here. That holds only while the group
     /// has at most two voters, so that it commits nothing without this machine's log.
-    pub fn has_applied_every_edition(&self, env: &Env) -> bool {
+    pub fn has_applied_every_edition(&self, env: &Context) -> bool {
         self.get(env.roster.home()).map(|replica| &replica.core().consensus).is_some_and(|consensus| {
             consensus.membership().voters.contains(&env.me)
                 && consensus.applied().index >= consensus.last().index
@@ -249,7 +252,7 @@ impl Replicas {
         let replica = Replica::new(replica, env);
         // A replica that this process has dropped may have promised things since the mark was found.
         if !self.dropped.contains(&group) {
-            replica.spare_mark(env);
+            replica.spare_mark(&mut env.storage);
         }
         self.by_group.insert(group, replica);
     }
@@ -282,7 +285,7 @@ impl Replicas {
             }
         }
         for (mate, standings) in pulses {
-            let mut vitals = env.health.vitals_for(mate, env.clock.latest_time(env.now));
+            let mut vitals = env.net.health.vitals_for(mate, env.clock.latest_time(env.now));
             vitals.ext.session_bytes = env.load.session_memory.report(&env.limits);
             vitals.ext.is_quiescent = env.peers.lateness.is_quiescent();
             env.send(mate, Message::Heartbeat(standings));
@@ -290,17 +293,17 @@ impl Replicas {
         }
     }
 
-    pub fn handle_restart(&mut self, peer: MachineId, env: &mut Env) {
+    pub fn handle_restart(&mut self, peer: MachineId, env: &mut Network) {
         env.heartbeat_now = true;
         self.iter_mut().for_each(|replica| replica.handle_restart(peer, env));
     }
 
-    pub fn handle_link_closed(&mut self, peer: MachineId, env: &mut Env) {
+    pub fn handle_link_closed(&mut self, peer: MachineId, env: &mut Network) {
         self.iter_mut().for_each(|replica| replica.handle_link_closed(peer, env));
     }
 
-    pub fn handle_logged(&mut self, env: &Env) {
-        self.iter_mut().for_each(|replica| replica.handle_logged(env));
+    pub fn handle_logged(&mut self, storage: &Storage) {
+        self.iter_mut().for_each(|replica| replica.handle_logged(storage));
     }
 
     pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
@@ -310,12 +313,12 @@ impl Replicas {
     }
 
     /// The groups of which this machine may hold writes that the cluster lacks.
-    pub fn unsalvaged(&self, env: &Env) -> impl Iterator<Item = GroupId> {
+    pub fn unsalvaged(&self, env: &Network) -> impl Iterator<Item = GroupId> {
         self.by_group.iter().filter(|(_, replica)| replica.is_unsalvaged(env)).map(|(&group, _)| group)
     }
 
     /// The replicas that operators are told of. Most stashes go within moments, and need nobody.
-    pub fn shown(&self, env: &Env) -> impl Iterator<Item = &Replica> {
+    pub fn shown(&self, env: &Network) -> impl Iterator<Item = &Replica> {
         self.iter().filter(|replica| !replica.is_stash() || replica.is_unsalvaged(env))
     }
 
@@ -355,7 +358,9 @@ impl Replicas {
         let has_remains = |replica: &Replica| replica.is_halted() && replica.may_hold_records();
         // It has nobody left to be compared with, so the machine's other replicas must show whose history it has.
         if self.active().any(Replica::is_kept) {
-            self.iter_mut().filter(|replica| has_remains(replica)).for_each(|replica| replica.keep(env));
+            self.iter_mut()
+                .filter(|replica| has_remains(replica))
+                .for_each(|replica| replica.keep(&mut env.storage));
         }
         let is_compared = env.now - self.started_at >= TIME_TO_COMPARE;
         // A machine that has been removed can make no search.
@@ -367,9 +372,11 @@ impl Replicas {
             needs_roll_call(replica) && needs_owners(replica, env) && replica.is_dismissed(env)
         });
         let all_are_led = self.roll_call.tick(is_wanted && env.roster.recovery().is_none(), |_| true, env);
-        let mut doomed = Vec::new();
+        let mut fresh_start = std::mem::take(&mut self.fresh_start);
+        let (given_up, mut doomed) = (fresh_start.tick(self, env), Vec::new());
+        self.fresh_start = fresh_start;
         for (&group, replica) in &mut self.by_group {
-            let is_dismissed = replica.is_dismissed(env);
+            let is_dismissed = replica.is_dismissed(env) || given_up == Some(group);
             let must_wait = is_dismissed && needs_owners(replica, env);
             let has_owners = replica.check_owners(must_wait && !needs_roll_call(replica), env) || all_are_led;
             let may_go = !must_wait || (has_owners && (is_compared || !replica.is_halted()));
@@ -385,6 +392,18 @@ impl Replicas {
             if is_rebuilt {
                 self.ensure(group, env);
             }
+        }
+        if env.now - self.started_at >= env.limits.set_aside_after {
+            self.set_aside_kept(env);
+        }
+    }
+
+    fn set_aside_kept(&mut self, env: &mut Env) {
+        let done =
+            self.by_group.iter_mut().filter_map(|(&group, replica)| replica.set_aside(env).then_some(group));
+        for group in Vec::from_iter(done) {
+            self.drop_replica(group, env);
+            self.follow_roster(env);
         }
     }
 
@@ -413,8 +432,15 @@ impl Replicas {
         env.storage.cache.handle_uppers(nodes().map(|nodes| nodes.upper_bytes()).sum());
         env.storage.pages.keeps_uppers = env.storage.cache.has_room_for_uppers();
         let session_bytes = self.iter().map(|replica| replica.core().state.ledger.sessions.total_bytes());
-        env.load.session_memory.tick(session_bytes.sum(), env.now);
-        env.load.gauge.tick(env.now, bytes, env.me, &env.load.loads, &env.limits);
+        env.net.load.session_memory.tick(session_bytes.sum(), env.now);
+        env.net.load.gauge.tick(
+            env.net.cx.now,
+            bytes,
+            env.net.cx.me,
+            &env.net.load.loads,
+            &env.net.cx.limits,
+        );
+        env.load.gauge.burden.bytes *= env.roster.scale_of(env.me) as f32;
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));
     }
@@ -447,7 +473,7 @@ impl Replicas {
         if let Some(mut batch) = env.storage.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.watermarked = groups(Replica::has_only_watermark);
             let directory = env.directory_format();
-            batch.mark.pledge = env.identity.elector.pledge(batch.seq, &env.roster, directory);
+            batch.mark.pledge = env.identity.elector.pledge(batch.seq, &env.net.cx.roster, directory);
             if env.identity.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.
@@ -455,25 +481,28 @@ impl Replicas {
             }
             request(DiskRequest::Append(batch));
         }
-        self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));
+        let redo_logs = self.iter().filter(|replica| !replica.core().state.nodes.redo().is_empty()).count();
+        self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, redo_logs, env));
         self.checkpoints.gather_dropped(env);
         let mut is_awaited = awaits_checkpoint || self.iter().any(Replica::awaits_checkpoint);
         if self.checkpoints.are_copies_due(env) {
             let states = self.by_group.values().map(|replica| &replica.core().state);
             let copies = states.filter(|state| state.staged.progress().is_some());
             if copies.clone().all(|state| state.staged.may_save_alone()) {
-                request(self.checkpoints.save_copies(copies.map(GroupState::group), env));
+                request(self.checkpoints.save_copies(copies.map(GroupState::group), &mut env.storage));
             } else {
                 is_awaited = true;
             }
         }
         let changed_nodes = self.iter().map(|replica| replica.core().state.nodes.unsaved_count()).sum();
-        self.checkpoints.note_backlog(changed_nodes, env);
+        self.checkpoints.note_backlog(changed_nodes, &mut env.storage);
         if self.checkpoints.is_due(changed_nodes, is_awaited, env)
             && !self.checkpoints.defers(changed_nodes, env)
         {
             request(self.checkpoints.take(env, |checkpoint, env| {
-                self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
+                self.by_group
+                    .values_mut()
+                    .for_each(|replica| replica.checkpoint(checkpoint, &mut env.storage));
             }));
         }
         env.storage.pages.poll(env.limits.stage_bytes, request);

@@ -1,15 +1,17 @@
 //! A client's request: who takes it on, and how the reply gets back.
 
+use std::mem::{replace, take};
+
 use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{
     Declaration, Failure, FailureKind, Op, Outcome, Request, Response, Route, Seen, Server,
 };
 
-use super::Machine;
 use super::identity::rivals::refusal_while_aside;
+use super::{Machine, site};
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::query::{Answer, Ask, Found, Origin, Query, Question};
 use crate::ops::index::hide;
 use crate::ops::records::sweep;
@@ -20,21 +22,27 @@ use crate::{ClientId, Format, MachineId, Time};
 
 impl Machine {
     /// Every request gets exactly one reply.
+    #[inline(always)]
     pub fn handle_request(&mut self, now: Time, client: ClientId, mut request: Request) {
+        self.handle_in_place(now, client, &mut request)
+    }
+
+    /// A request is several cache lines long, so these functions take its parts out where it lies.
+    fn handle_in_place(&mut self, now: Time, client: ClientId, request: &mut Request) {
         self.env.set_time(now);
-        match self.restate_deadline(&mut request) {
+        match self.restate_deadline(request) {
             Ok(()) => self.handle_restated(client, request),
-            Err(issuer) => self.await_issuer(issuer, client, request),
+            Err(issuer) => self.await_issuer(issuer, client, request.take()),
         }
     }
 
     /// Takes a request whose deadline is in this machine's terms.
     #[inline]
-    pub(super) fn handle_restated(&mut self, client: ClientId, request: Request) {
+    pub(super) fn handle_restated(&mut self, client: ClientId, request: &mut Request) {
         let now = self.env.now;
         if request.op.needs_author() {
             self.beat.stir(now, self.env.is_crowded);
-            self.record_and_serve(client, request)
+            self.record_and_serve(client, request.take())
         } else {
             self.serve(client, request)
         }
@@ -42,10 +50,10 @@ impl Machine {
 
     /// Serves a request that is in the audit trail, or need not be.
     #[inline]
-    pub(super) fn serve(&mut self, client: ClientId, request: Request) {
+    pub(super) fn serve(&mut self, client: ClientId, request: &mut Request) {
         let now = self.env.now;
-        let Request { id, group, any_replica, caller, time_left, validity, mut seen, scope, mut op } =
-            request;
+        let Request { id, group, any_replica, wants_neighbours, caller, time_left, .. } = *request;
+        let Request { validity, seen, scope, op, .. } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -56,7 +64,7 @@ impl Machine {
         if let Op::Admin(request) = op {
             // Being watched leaves a machine quiescent. A request that gives it work does so by a message.
             self.env.hasten_background_work();
-            return self.handle_admin(client, id, validity, &request);
+            return self.handle_admin(client, id, take(validity), request);
         }
         self.beat.stir(now, self.env.is_crowded);
         if let Op::Ping = op {
@@ -66,54 +74,48 @@ impl Machine {
             return self.env.reply(client, id, refusal);
         }
         if op.declaration().format > self.env.format().number() {
-            return self.refuse_before_format(client, id, &op);
+            return self.refuse_before_format(client, id, op);
         }
-        if let Some(outcome) = op.outcome_if_empty().or_else(|| confine(&mut op, &scope, &self.env.roster)) {
+        if let Some(outcome) = op.outcome_if_empty().or_else(|| confine(op, scope, &self.env.roster)) {
             return self.env.reply(client, id, outcome);
+        }
+        if let Some(refusal) = site::admit(op, scope, seen, &self.env.roster) {
+            return self.env.reply(client, id, refusal);
         }
         let deadline = match self.intake.admit(now, time_left) {
             Ok(at) => Deadline { at, not_after: validity.not_after },
             Err(refusal) => return self.env.reply(client, id, refusal),
         };
 
-        if let Op::Where(request) = op {
+        if let Op::Where(_) = op
+            && let Op::Where(request) = replace(op, Op::Ping)
+        {
             let party = client.party().with_caller(caller.and_then(|caller| caller.number));
-            return self.parcels.begin((client, id), party, *request, seen, deadline.at, &mut self.env);
+            return self.parcels.begin((client, id), party, *request, take(seen), deadline.at, &mut self.env);
         }
 
-        if let Op::Snapshots(request) = &op {
-            return self.snapshot_rounds.begin((client, id), request, &mut self.env);
+        if let Op::Snapshots(request) = op {
+            return self.snapshot_rounds.begin((client, id), request, None, &mut self.env);
         }
 
-        if let Op::Sweep(request) = &op
+        if let Op::Sweep(request) = op
             && request.group.is_none_or(is_roster_group)
         {
-            return self.env.reply(client, id, sweep::groups(request, &self.env.roster));
+            return self.env.net.reply(client, id, sweep::groups(request, &self.env.roster));
         }
 
         // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
-        if let Op::Write { id: Some(id), .. } = &mut op {
+        if let Op::Write { id: Some(id), .. } = op {
             id.session = id.session.of_caller();
         }
 
         // Its reader will find the cursor stale. Until then, another cluster's receipts must raise no alarm here.
-        let read = if let Op::Sweep(sweep) = &op { &sweep.read } else { &op };
+        let read = if let Op::Sweep(sweep) = &*op { &sweep.read } else { &*op };
         let cluster = read.changes().and_then(|(asked, _)| asked.cluster);
         if cluster.is_some_and(|id| id != self.env.roster.cluster.0) {
-            seen = Seen::default();
+            *seen = Seen::default();
         }
 
-        let query = |op, seen, knows_route| {
-            Query::new(Question {
-                asker: Origin::Client { client, id, caller, knows_route },
-                ask: Ask::Op(op),
-                arrived: now,
-                asked_end: None,
-                deadline,
-                claim: Claim::None,
-                seen,
-            })
-        };
         let (is_shared_read, needs_search) = match op.declaration().server {
             Server::Replica => (any_replica, false),
             // It is a search that gives a write its id.
@@ -121,13 +123,27 @@ impl Machine {
             Server::Search | Server::Group => (false, true),
             Server::Machine => unreachable!("{} has been served above", op.declaration().name),
         };
+        // Allocating first lets it be written in its place.
+        let mut query = |op: &mut Op, knows_route| {
+            let place = Query::new_uninit();
+            let question = Question {
+                asker: Origin::Client { client, id, caller, knows_route },
+                ask: Ask::Op(replace(op, Op::Ping)),
+                arrived: now,
+                asked_end: None,
+                deadline,
+                claim: Claim::None,
+                seen: take(seen),
+            };
+            Box::write(place, question)
+        };
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
-            replica.handle_shared_read(query(op, seen, true), &mut self.env);
-        } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
-            replica.handle_query(query(op, seen, knows_route), &mut self.env);
+            replica.handle_shared_read(query(op, true), &mut self.env);
+        } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, op) {
+            replica.handle_query(query(op, knows_route), &mut self.env);
         } else {
-            let owner = Owner::Client { client, id, caller, has_route: group.is_some() };
-            self.search_presenting(owner, Ask::Op(op), seen, deadline);
+            let owner = Owner::Client { client, id, caller, has_route: group.is_some(), wants_neighbours };
+            self.search_presenting(owner, Ask::Op(replace(op, Op::Ping)), take(seen), deadline);
         }
     }
 
@@ -153,7 +169,7 @@ impl Machine {
 
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
-        let mut answered = std::mem::take(&mut self.env.answered);
+        let mut answered = take(&mut self.env.answered);
         for (mut query, answer) in answered.drain(..) {
             hide::widen_clear(&mut query);
             let Question { asker, ask, deadline, seen, .. } = *query;
@@ -173,7 +189,13 @@ impl Machine {
                     }
                     // The client's route was stale, so the machine finds the way for it.
                     _ => {
-                        let owner = Owner::Client { client, id, caller, has_route: knows_route };
+                        let owner = Owner::Client {
+                            client,
+                            id,
+                            caller,
+                            has_route: knows_route,
+                            wants_neighbours: false,
+                        };
                         self.search_presenting(owner, ask, seen, deadline)
                     }
                 },
@@ -187,8 +209,13 @@ impl Machine {
     pub(super) fn deliver_finished(&mut self) {
         for mut finished in self.searches.take_finished() {
             match finished.owner {
-                Owner::Client { client, id, .. } => {
-                    let response = self.response_after_search(id, finished);
+                Owner::Client { client, id, wants_neighbours, .. } => {
+                    let mut response = self.response_after_search(id, finished);
+                    if let Some(route) =
+                        response.route.as_mut().filter(|it| wants_neighbours && !it.fences.is_empty())
+                    {
+                        route.neighbours = self.neighbours.of(&route.fences, &self.copies, self.env.now);
+                    }
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search, _) => {
@@ -226,7 +253,7 @@ impl Machine {
                     if let Some(replica) = self.replicas.get_mut(group) {
                         let served = finished.found.as_ref().map(|(found, _)| &found.extent);
                         replica.handle_errand(self.env.now, errand, &finished.outcome, served);
-                        self.env.wake_at(self.env.now);
+                        self.env.net.wake_at(self.env.now);
                     }
                 }
             }
@@ -246,7 +273,6 @@ impl Machine {
         }
         let mut response =
             Response { forwards, root_restarts, receipt, ..response(id, outcome, found, &self.env) };
-        response.on_probation |= self.env.load.offload.lags(self.env.now);
         if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
             // This machine may be the one that is cut off, and the only one that its client knows.
             response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);
@@ -255,15 +281,21 @@ impl Machine {
     }
 }
 
-fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
+fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Network) -> Response {
     let route =
         found.and_then(|(found, leader)| env.route(found.extent, found.leaf.group, leader)).map(Box::new);
     Response { route, ..env.response(id, outcome) }
 }
 
 /// A route for no keys, which only tells a client of `machines` that it can ask about `group`.
-pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) -> Option<Route> {
+pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Context) -> Option<Route> {
     let replicas: Vec<_> =
         machines.iter().filter_map(|&machine| env.roster.node_address_of(machine)).collect();
-    Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
+    Some(Route {
+        neighbours: Vec::new(),
+        fences: Fences::new(&[], Some(&[])),
+        group,
+        leader: replicas.first()?.clone(),
+        replicas,
+    })
 }

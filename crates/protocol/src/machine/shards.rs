@@ -1,7 +1,7 @@
 //! A machine as one of its node's shards: it takes its part of the node's memory, and the first asks for the others.
 
 use super::Machine;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::roster::{Applicant, Change};
 use crate::{Limits, Time};
 
@@ -43,7 +43,8 @@ impl Shards {
         if std::mem::replace(&mut self.edition, env.roster.edition) != env.roster.edition {
             let listed = env.roster.shards_of(env.me).count();
             if listed > self.listed {
-                (self.listed, env.limits) = (listed, env.storage.cache.divide(listed, self.node_limits));
+                (self.listed, env.net.cx.limits) =
+                    (listed, env.storage.cache.divide(listed, self.node_limits));
             }
         }
     }
@@ -55,7 +56,7 @@ impl Machine {
     ///
     /// The driver must run each shard that the roster lists, with the start that [`Applicant::shard`] gives it.
     pub fn want_shards(&mut self, shards: Option<usize>) {
-        let Env { roster, me, start, .. } = &self.env;
+        let Context { roster, me, start, .. } = &self.env.cx;
         let has_just_joined = roster.has_admitted(*me, *start) && !roster.is_first_edition();
         self.shards.wanted = shards.or(has_just_joined.then(|| roster.usual_shards(*me))).unwrap_or(1);
     }

@@ -16,12 +16,13 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Level, Revision};
 use rightlink_wire::{
     Epoch, Failure, FailureKind, OpenSnapshot, Outcome, Snapshot, SnapshotId, SnapshotWish, Snapshots, Stamp,
+    Turn,
 };
 
 use self::tiling::{Tiling, Verdict};
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::query::Ask;
 use crate::message::snapshots::{PinAsk, PinReport, PinStep};
 use crate::roster::{Stage, is_roster_group};
@@ -58,6 +59,8 @@ struct Request {
     keys: Fences,
     /// For how long the snapshot is to be kept.
     keep: Duration,
+    /// See [`AdminRequest::OpenInTurn`](crate::admin::AdminRequest::OpenInTurn).
+    turn: Option<Turn>,
     began: Time,
     /// How often the rounds have begun again.
     restarts: u32,
@@ -80,7 +83,13 @@ enum Progress {
 }
 
 impl SnapshotRounds {
-    pub fn begin(&mut self, asker: (ClientId, u64), request: &Snapshots, env: &mut Env) {
+    pub fn begin(
+        &mut self,
+        asker: (ClientId, u64),
+        request: &Snapshots,
+        turn: Option<Turn>,
+        env: &mut Network,
+    ) {
         let (step, keep) = match request.wish {
             SnapshotWish::Open(keep) => (PinStep::Collect, keep),
             SnapshotWish::Keep(id, keep) => {
@@ -102,19 +111,19 @@ impl SnapshotRounds {
             let reason = "this machine is opening as many snapshots as it can";
             return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Busy, reason));
         }
-        let request = Request::new(Some(asker), request.keys(), step, keep, env);
+        let request = Request { turn, ..Request::new(Some(asker), request.keys(), step, keep, env) };
         self.schedule(request, Duration::ZERO, env);
     }
 
     /// Gives the request a new pass, so that late answers to the last one find nothing.
-    fn schedule(&mut self, request: Request, pause: Duration, env: &mut Env) {
+    fn schedule(&mut self, request: Request, pause: Duration, env: &mut Network) {
         self.last_pass.0 += 1;
         self.active.insert(self.last_pass, Request { progress: Progress::Due(env.now + pause), ..request });
         env.wake_at(env.now + pause);
     }
 
     /// Returns the searches of the passes that are due.
-    pub fn poll(&mut self, copies: &Copies, env: &mut Env) -> Vec<(Owner, Ask)> {
+    pub fn poll(&mut self, copies: &Copies, env: &mut Network) -> Vec<(Owner, Ask)> {
         let mut searches = Vec::new();
         for (&pass, request) in &mut self.active {
             match request.progress {
@@ -139,7 +148,7 @@ impl SnapshotRounds {
         group: GroupId,
         outcome: Outcome,
         is_cut_off: bool,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let Some(request) = self.active.get_mut(&pass) else { return };
         let Progress::Awaiting(awaited) = &mut request.progress else { return };
@@ -151,7 +160,7 @@ impl SnapshotRounds {
         }
     }
 
-    fn end_pass(&mut self, pass: PassId, is_cut_off: bool, env: &mut Env) {
+    fn end_pass(&mut self, pass: PassId, is_cut_off: bool, env: &mut Network) {
         let mut request = self.active.remove(&pass).expect("the pass is under way");
         let is_cut_off = is_cut_off && 2 * request.tiling.dead.len() > env.roster.groups.len();
         let verdict = if planted!(OneGroupOpensSnapshot) {
@@ -186,7 +195,7 @@ impl SnapshotRounds {
     }
 
     /// Releases the request's pin, if it has one. A group that misses this releases it when its time is up.
-    fn abandon(&mut self, request: &Request, env: &mut Env) {
+    fn abandon(&mut self, request: &Request, env: &mut Network) {
         if let PinStep::Pin(pin) = &request.step {
             let step = PinStep::Keep(pin.snapshot.id, None);
             self.schedule(
@@ -212,13 +221,14 @@ impl Request {
         keys: Fences,
         step: PinStep,
         keep: Duration,
-        env: &Env,
+        env: &Context,
     ) -> Request {
         Request {
             asker,
             tiling: Tiling::new(keys.clone(), &[], BTreeSet::new()),
             keys,
             keep,
+            turn: None,
             began: env.now,
             restarts: 0,
             step,
@@ -236,7 +246,7 @@ impl Request {
         (self.step, self.is_late) = (step, false);
     }
 
-    fn begin_pass(&mut self, pass: PassId, copies: &Copies, searches: &mut Vec<(Owner, Ask)>, env: &Env) {
+    fn begin_pass(&mut self, pass: PassId, copies: &Copies, searches: &mut Vec<(Owner, Ask)>, env: &Context) {
         let hinted = self.tiling.is_first_pass().then(|| homes_of(&self.keys, copies)).flatten();
         let (keys, wants_extents) = self.tiling.begin_pass();
         let born = env.roster.groups.iter().filter(|(_, entry)| entry.stage != Stage::Unborn);
@@ -247,7 +257,8 @@ impl Request {
         });
         let before = searches.len();
         searches.extend(groups.map(|group| {
-            let ask = PinAsk { group, keys: keys.clone(), wants_extents, step: self.step.clone() };
+            let (step, turn) = (self.step.clone(), self.turn.unwrap_or_default());
+            let ask = PinAsk { group, keys: keys.clone(), wants_extents, step, turn };
             (Owner::Round(pass, group), Ask::Pin(Box::new(ask)))
         }));
         self.progress = Progress::Awaiting(searches.len() - before);
@@ -288,7 +299,7 @@ impl Request {
         self.trouble.as_ref().is_some_and(|failure| failure.kind == FailureKind::Invalid)
     }
 
-    fn end_round(&mut self, gaps: Vec<Fences>, env: &mut Env) -> Sequel {
+    fn end_round(&mut self, gaps: Vec<Fences>, env: &mut Network) -> Sequel {
         let now = env.clock.read(env.now);
         let shown = |Pin { snapshot, until, .. }| OpenSnapshot {
             snapshot,
@@ -296,9 +307,13 @@ impl Request {
         };
         match &self.step {
             PinStep::Collect => {
-                let revision = Revision(
-                    (self.last_revision.0 + ((LEAP / 2) << self.restarts.min(4))).next_multiple_of(LEAP),
-                );
+                // A standby's present records may lie between two points, so its clients' snapshots are of the last one.
+                let revision = match env.roster.reached().filter(|_| self.turn.is_none()) {
+                    Some(reached) => reached.revision,
+                    None => Revision(
+                        (self.last_revision.0 + ((LEAP / 2) << self.restarts.min(4))).next_multiple_of(LEAP),
+                    ),
+                };
                 let ceiling = env.roster.revision_ceiling(now);
                 if self.last_revision <= ceiling && revision.0 + BELOW_CEILING > ceiling.0 {
                     let reason = "snapshots are being opened faster than the cluster allows";
@@ -338,12 +353,12 @@ impl Request {
     }
 }
 
-fn epoch_of(env: &Env) -> Epoch {
+fn epoch_of(env: &Context) -> Epoch {
     Epoch { cluster: env.roster.cluster.0, recovery: u16::from(env.roster.recoveries()).into() }
 }
 
 /// Returns what the cluster's clock will show after this `span`.
-fn after(span: Duration, env: &Env) -> Stamp {
+fn after(span: Duration, env: &Context) -> Stamp {
     Stamp(env.clock.read(env.now).0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
 }
 

@@ -14,7 +14,7 @@ use rightlink_wire::{FailureKind, Outcome};
 use super::inspection::{BYTES_A_PAGE, MAX_INSPECTIONS, NODES_A_PAGE, is_read, report, verify_pages};
 use super::replicas::Replicas;
 use crate::admin::AdminReply;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::persist::Pages;
 use crate::state::{Leaf, Node};
 use crate::storage::{Digest, DigestId, DiskRequest};
@@ -91,12 +91,12 @@ impl Summaries {
             batch.reading.retain(|&place| !is_read(&mut batch.nodes[place].0, &mut env.storage.pages));
         }
         if self.finish_batch(env) | self.begin_batch(replicas, env, submit) {
-            env.wake_at(env.now);
+            env.net.wake_at(env.now);
         }
     }
 
     /// Summarises one batch that has been read, and answers its request if that was the last. Returns whether there was one.
-    fn finish_batch(&mut self, env: &mut Env) -> bool {
+    fn finish_batch(&mut self, env: &mut Network) -> bool {
         let is_ready = |job: &Job| job.batches.front().map_or(!job.wants_batch(env.now), Batch::is_read);
         let Some(place) = self.jobs.iter().position(is_ready) else { return false };
         let job = &mut self.jobs[place];

@@ -32,7 +32,7 @@ impl Machine {
         if format > self.directory_format() {
             self.env.identity.rounds.forget_answers();
         }
-        self.env.sealed = self.env.sealed.max(format);
+        self.env.net.cx.sealed = self.env.net.cx.sealed.max(format);
     }
 
     pub(super) fn upgrade(&mut self, request: UpgradeRequest) -> Result<Sequel, Outcome> {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::Time;
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
 use crate::base::extension::extension;
@@ -70,6 +71,8 @@ extension! {
         79 => pub lags_in_layouts: bool,
         /// It [needs a pause](crate::replica::overload::background) in the entries of the parcel index.
         94 => pub needs_pause: bool,
+        /// Clients' requests wait for its machine's thread. It needs format 10.
+        96 => pub is_queueing: bool,
         /// How often its log has gone on by an operator's word, or zero if it has lost data.
         99 => pub leaps_logged: u64,
     }
@@ -96,6 +99,14 @@ pub struct MachineHeartbeat {
     pub(crate) accuses_you: bool,
     #[serde(skip)]
     pub ext: MachineHeartbeatExt,
+}
+
+impl MachineHeartbeat {
+    /// Returns when the heartbeat that this one echoes reached the sender, by its clock, and when it had left, by the receiver's.
+    pub fn echoed_times(&self) -> Option<(Time, Time)> {
+        let (echoed, held) = self.echo?;
+        Some((Time::from_micros(self.sent_at.saturating_sub(held)), Time::from_micros(echoed)))
+    }
 }
 
 extension! {

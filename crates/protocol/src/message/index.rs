@@ -8,9 +8,9 @@ use rightlink_wire::{Gap, PREFIX_BYTES, Receipt, Scan};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::entries::Entries;
 use super::query::Ask;
 use crate::roster::IndexBuild;
+use crate::state::entries::Entries;
 
 /// A lookup is given so many of a parcel's recent scans. With more, it waits for the index.
 pub const MAX_RECENT_SCANS: usize = 64;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{GroupId, High};
+use rightlink_tree::{GroupId, High, Key};
 use rightlink_wire::{Address, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +23,7 @@ pub struct MachineLoad {
     pub handicap: f32,
     /// That it can put to use.
     pub cores: f32,
-    /// Of all its replicas.
+    /// Of all its replicas, [scaled](crate::roster::Roster::scale_of) to a disk of the usual size.
     pub bytes: f32,
     /// Bytes a second.
     pub growth: f32,
@@ -62,7 +62,8 @@ pub struct Load {
     /// What one replica of it takes: of a disk, and of a machine's limit on leaves.
     pub bytes: f32,
     pub metadata_bytes: f32,
-    /// The bytes on a member's disk, of all its groups, as a mean over the members.
+    /// The bytes on a member's disk, of all its groups, as a mean over the members that have the smallest disks. They are
+    /// scaled as [`MachineLoad::bytes`] is.
     pub fullness: f32,
     /// The same for the fullest member. Groups overlap, so one member may have been filled by another group.
     pub fullest: f32,
@@ -84,6 +85,8 @@ extension! {
         /// is in touch. Every request waits for both.
         1 => pub steal_percent: u8,
         2 => pub follower_steal_percent: u8,
+        /// The scale of the members that have the smallest disks, unless those are of the usual size. Needs format 10.
+        110 => pub scale: Option<f32>,
     }
 }
 
@@ -92,8 +95,17 @@ impl Load {
     pub fn shifted(mut self, rate: f32, bytes: f32) -> Load {
         self.rate = (self.rate + rate).max(0.0);
         self.burden.rate = (self.burden.rate + rate).max(0.0);
-        self.fullness = (self.fullness + bytes).max(0.0);
+        self.fullness = self.fullness_with(bytes).max(0.0);
         self
+    }
+
+    /// Returns by how much each byte raises its fullness.
+    pub fn scale(&self) -> f32 {
+        self.ext.scale.unwrap_or(1.0)
+    }
+
+    pub fn fullness_with(&self, bytes: f32) -> f32 {
+        self.fullness + self.scale() * bytes
     }
 }
 
@@ -151,6 +163,13 @@ pub enum Order {
         to: GroupId,
     },
     Lead(MachineId),
+    /// Gives up to so many of the last bytes of the depot whose bulk load ended at this key, unless it has been written since.
+    /// Needs format 10.
+    DepotEnd {
+        last_key: Key,
+        bytes: u32,
+        to: GroupId,
+    },
 }
 
 /// Why a giver offers a run, and what would go with it.
@@ -180,6 +199,8 @@ pub enum Reason {
     Trickle,
     /// The planner has ordered the move of an edge.
     Edge,
+    /// A bulk load has ended, and the edge is placed before its scanners arrive. Needs format 10.
+    Placed,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

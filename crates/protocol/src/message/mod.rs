@@ -1,7 +1,6 @@
 //! Everything that machines say to each other.
 
 pub(crate) mod audit;
-pub(crate) mod entries;
 pub(crate) mod heartbeat;
 pub(crate) mod identity;
 pub(crate) mod index;
@@ -19,9 +18,9 @@ use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
+use crate::base::deadline::Gaps;
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::IncarnationDigest;
-use crate::base::run::Gaps;
 use crate::message::audit::AuditMessage;
 use crate::message::heartbeat::{MachineHeartbeat, ReplicaHeartbeat};
 use crate::message::identity::{Comparison, Descent, Seniority};

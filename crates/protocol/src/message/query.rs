@@ -290,6 +290,7 @@ impl Ask {
     #[inline]
     pub fn is_load(&self) -> bool {
         self.op().is_some_and(|op| op.declaration().is_load)
+            || matches!(self, Ask::Index(ask) if matches!(**ask, IndexAsk::Read(..)))
     }
 
     /// Whether it only reads a node of the tree, for a client.

@@ -6,7 +6,7 @@
 use super::{Applied, Command, Probe, Proposals};
 use crate::Format;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::Context;
 use crate::state::GroupState;
 
 /// The leader's half, which proposes the change once the roster has made it.
@@ -16,7 +16,7 @@ pub struct Activator {
 }
 
 impl Activator {
-    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Context) {
         let format = if planted!(ActivateEarly) { Format::NEWEST } else { env.format() };
         if state.ledger.format() < format && self.proposed.is_none_or(|probe| proposals.has_applied(probe)) {
             proposals.push(&Command::Activate(format));

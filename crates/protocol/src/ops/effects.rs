@@ -55,8 +55,17 @@ fn digest(state: &GroupState) -> u16 {
             codec::encode(&records.map(|record| (record.key, record.value)).collect::<Vec<_>>())
         });
         assert_eq!(node.ext, Default::default());
-        let crate::state::Node { header, duties, leaving, changed_at, undated, body, ext: _, is_unsaved: _ } =
-            node;
+        let crate::state::Node {
+            header,
+            duties,
+            leaving,
+            changed_at,
+            undated,
+            body,
+            ext: _,
+            is_unsaved: _,
+            is_deferred: _,
+        } = node;
         hasher.update(&codec::encode(&(header, duties, leaving, changed_at, undated, body)));
     }
     hasher.digest() as u16

@@ -128,6 +128,10 @@ pub enum Command<'a> {
     Purge(Fences),
     /// Takes the group's counter and its lineage up to those of another group. It needs format 10.
     CatchUp(Revision, rightlink_wire::Lineage),
+    /// Needs format 10.
+    Mandate(crate::roster::Mandate),
+    /// A standby's write, for this turn. It needs format 10. [`commands`] reads it as [`Command::Logged`].
+    Mirrored(#[serde(borrow)] LoggedWrite<'a>, rightlink_wire::Turn),
 }
 
 #[cfg(test)]
@@ -136,14 +140,33 @@ thread_local! {
     pub static DECODED: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
+/// The first byte of a [`Command::Logged`].
+const LOGGED_TAG: u8 = 25;
+
 /// Decodes the commands of one entry.
 pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
-    std::iter::from_fn(move || {
-        #[cfg(test)]
-        DECODED.set(DECODED.get() + usize::from(!encoded.is_empty()));
-        (!encoded.is_empty())
-            .then(|| logged::normalize(codec::decode_next(&mut encoded).expect("a leader encoded it")))
-    })
+    std::iter::from_fn(move || (!encoded.is_empty()).then(|| decode_next(&mut encoded)))
+}
+
+/// Replaces `commands` with at most so many from the front of `encoded`.
+#[inline]
+pub fn decode_some<'a>(encoded: &mut &'a [u8], most: usize, commands: &mut Vec<Command<'a>>) {
+    commands.clear();
+    while commands.len() < most && !encoded.is_empty() {
+        commands.push(decode_next(encoded));
+    }
+}
+
+#[inline(always)]
+fn decode_next<'a>(encoded: &mut &'a [u8]) -> Command<'a> {
+    #[cfg(test)]
+    DECODED.set(DECODED.get() + 1);
+    // A write is far smaller than the largest command, which would be moved several times.
+    if let [LOGGED_TAG, write @ ..] = *encoded {
+        *encoded = write;
+        return Command::Logged(codec::decode_next(encoded).expect("a leader encoded it"));
+    }
+    logged::normalize(codec::decode_next(encoded).expect("a leader encoded it"))
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -175,6 +198,20 @@ pub enum Applied {
     Nothing,
 }
 
+/// Does as [`apply`], but leaves a write where it lies.
+#[inline]
+pub fn apply_in_place(
+    command: &mut Command<'_>,
+    at: Index,
+    state: &mut GroupState,
+    limits: &Limits,
+) -> Applied {
+    match command {
+        Command::Logged(write) => write.apply(at, state, limits),
+        _ => apply(std::mem::replace(command, Command::Probe), at, state, limits),
+    }
+}
+
 pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     match command {
         Command::Logged(write) => write.apply(at, state, limits),
@@ -183,6 +220,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         | Command::Clear { .. }
         | Command::Conditional(_)
         | Command::Proxied(..)
+        | Command::Mirrored(..)
         | Command::ClearInPlace(..) => apply(logged::normalize(command), at, state, limits),
         Command::Revoked(list) => {
             state.ledger.sessions.revoke(list);
@@ -237,10 +275,28 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         }
         Command::Index(command) => command.apply(at, state),
         Command::Pin(command) => command.apply(&mut state.ledger),
+        Command::Mandate(mandate) => {
+            records::mandate::adopt(mandate, &mut state.ledger);
+            Applied::Nothing
+        }
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),
             None => Applied::Elsewhere,
         },
     }
+}
+
+#[test]
+fn a_write_begins_with_its_tag() {
+    let id = WriteId { session: rightlink_wire::SessionId(1), number: 1, stamp: Stamp(1), settled_below: 1 };
+    let attempt = crate::state::Attempt::new(id, Some(rightlink_wire::Via::DIRECT));
+    let write = LoggedWrite {
+        attempt,
+        effect: WriteEffect::Keep { key: b"" },
+        is_conditional: false,
+        digest: None,
+        turn: Default::default(),
+    };
+    assert_eq!(codec::encode(&Command::Logged(write))[0], LOGGED_TAG);
 }

@@ -246,6 +246,13 @@ impl Log {
         self.unsynced_bytes
     }
 
+    /// Gives the disk something to sync, if it has nothing.
+    pub fn sync_if_idle(&mut self) {
+        if self.unsynced_bytes() == 0 && !self.room.is_low() {
+            self.append(&LogRecord::Nothing);
+        }
+    }
+
     /// How long the oldest unsynced batch has been waiting.
     pub fn lag(&self, now: Time) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |&(submitted, _)| now - submitted)

@@ -407,7 +407,9 @@ fn suits_any_machine(request: &[u8]) -> bool {
         Ok(Roster
             | Revocations { .. }
             | AdminRequest::Tables(_)
+            | AdminRequest::Site
             | Scatter(_)
+            | AdminRequest::PlaceEdges(_)
             | Announce { .. }
             | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }
             | PlaceHold { .. }

@@ -250,6 +250,7 @@ fn request(op: Op) -> Request {
         id: 1,
         group: None,
         any_replica: false,
+        wants_neighbours: false,
         caller: None,
         time_left: None,
         seen,

@@ -73,7 +73,7 @@ pub fn committed(
             untrimmed_bytes = 0;
         }
         if bytes >= most_bytes || (bytes >= env.limits.apply_bytes && index >= least) {
-            return env.wake_at(env.now);
+            return env.net.wake_at(env.now);
         }
     }
 }
@@ -94,25 +94,25 @@ pub fn entry(index: Index, encoded: &[u8], core: &mut Core, mut leader: Option<&
     }
     core.state.nodes.is_disk_full = env.health.disk_full;
     core.state.nodes.is_memory_short = env.storage.cache.is_squeezed();
-    let (mut undecoded, mut commands) = (ops::commands(encoded), Vec::with_capacity(VISITS));
+    let (mut undecoded, mut commands) = (encoded, Vec::with_capacity(VISITS));
     loop {
         // So many can have their leaves fetched side by side.
-        commands.extend(undecoded.by_ref().take(VISITS));
+        ops::decode_some(&mut undecoded, VISITS, &mut commands);
         if commands.is_empty() {
             break;
         }
         let waiting = waiters.iter().flat_map(|waiters| waiters.as_slice().iter().take(VISITS));
         waiting.flatten().for_each(|query| query.prefetch());
         ops::prefetch(&commands, &mut core.state);
-        for command in commands.drain(..) {
+        for command in &mut commands {
             let id = if let Command::Logged(write) = &command { Some(write.attempt.id) } else { None };
             core.has_new_condition |= matches!(&command, Command::Logged(write) if write.may_have_failed());
             let last_revision = core.state.ledger.last_revision();
-            let coming = leader.as_mut().and_then(|leader| leader.tail.before(&command, last_revision));
+            let coming = leader.as_mut().and_then(|leader| leader.tail.before(command, last_revision));
             // A planted bug must do its harm, since it is there to show that the simulator's own judges notice.
             let before =
-                (cfg!(debug_assertions) && !planted::is_any()).then(|| Before::of(&command, &core.state));
-            let applied = ops::apply(command, index, &mut core.state, &env.limits);
+                (cfg!(debug_assertions) && !planted::is_any()).then(|| Before::of(command, &core.state));
+            let applied = ops::apply_in_place(command, index, &mut core.state, &env.limits);
             if let Some(before) = before {
                 assert_eq!(
                     before.check(&applied, &core.state),

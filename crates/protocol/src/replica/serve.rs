@@ -6,7 +6,7 @@ use rightlink_wire::{AtSnapshot, Changes, Keys, Op, Outcome, Receipt, Sweep};
 use super::Core;
 use crate::Index;
 use crate::admin::Chore;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::query::{Answer, Ask, Found, Origin, Query};
 use crate::ops::identity::recover;
 use crate::ops::index::hide::{self, Hidden};
@@ -14,7 +14,7 @@ use crate::ops::records::at_snapshot::View;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{at_snapshot, changes, summary, sweep};
+use crate::ops::records::{at_snapshot, changes, filtered, mandate, summary, sweep};
 use crate::state::GroupState;
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
@@ -54,7 +54,27 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 
 #[inline]
 fn read_for_client(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
-    let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(read), &read.op) } else { (None, op) };
+    if mandate::hides(op, &state.ledger) {
+        return Ok(mandate::given_way());
+    }
+    let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(&**read), &read.op) } else { (None, op) };
+    match op {
+        Op::Filtered(request) => {
+            filtered::read(request, |scan| read_visible(scan, snapshot, patient, state, env))
+        }
+        _ => read_visible(op, snapshot, patient, state, env),
+    }
+}
+
+/// Reads all but the entries of the parcel index.
+#[inline]
+fn read_visible(
+    op: &Op,
+    snapshot: Option<&AtSnapshot>,
+    patient: bool,
+    state: &mut GroupState,
+    env: &mut Env,
+) -> Result<Outcome, Miss> {
     let read_op = |op: &Op, patient, state: &mut GroupState, env: &mut Env| match snapshot {
         None => read_op(op, patient, state, env),
         Some(read) => at_snapshot::read(read, op, patient, state, env),
@@ -83,7 +103,7 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
             Ok(Outcome::Located { path: Vec::new() })
         }
         Op::Locate { .. } => Err(Miss::Elsewhere),
-        // These are served by `changes` or `at_snapshot`, by the log, or by the machine that takes them.
+        // These are served by `changes`, `filtered` or `at_snapshot`, by the log, or by the machine that takes them.
         Op::Changes(_)
         | Op::Write { .. }
         | Op::Admin(_)
@@ -91,6 +111,7 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
         | Op::Where(_)
         | Op::Snapshots(_)
         | Op::Sweep(_)
+        | Op::Filtered(_)
         | Op::AtSnapshot(_) => Err(Miss::Elsewhere),
     }
 }
@@ -165,9 +186,29 @@ pub fn sweep(
 }
 
 /// Answers with `outcome`, and with the facts that spare the asker its next search.
-pub fn finish(query: Query, outcome: Outcome, receipt: Option<Receipt>, state: &GroupState, env: &mut Env) {
-    let needs_route = !matches!(query.asker, Origin::Client { knows_route: true, .. });
-    let found = query.ask.place().filter(|_| needs_route).and_then(|(level, point)| {
+#[inline]
+pub fn finish(
+    query: Query,
+    outcome: Outcome,
+    receipt: Option<Receipt>,
+    state: &GroupState,
+    env: &mut Network,
+) {
+    match query.asker {
+        Origin::Client { client, id, knows_route: true, .. } => env.reply_with(client, id, outcome, receipt),
+        _ => finish_with_route(query, outcome, receipt, state, env),
+    }
+}
+
+#[inline(never)]
+fn finish_with_route(
+    query: Query,
+    outcome: Outcome,
+    receipt: Option<Receipt>,
+    state: &GroupState,
+    env: &mut Network,
+) {
+    let found = query.ask.place().and_then(|(level, point)| {
         let leaf = state.nodes.serving(level, point)?.header.fact(state.group());
         Some(Box::new(Found { leaf, extent: state.nodes.extent(level, point)? }))
     });
@@ -188,7 +229,7 @@ pub fn redirect(
     followed: Option<&Fact>,
     expected: bool,
     state: &GroupState,
-    env: &Env,
+    env: &Context,
 ) -> Answer {
     match state.ledger.handoffs.forwarding(level, point).filter(|_| !env.is_held(Chore::Forwarding)) {
         Some(fact) if followed.is_none_or(|followed| followed.version < fact.version) => {

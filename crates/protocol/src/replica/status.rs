@@ -7,7 +7,7 @@ use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::base::codec;
 use crate::base::identity::history::{Ending, History};
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::query::LeaderStatus;
 use crate::ops::identity::recover;
 use crate::persist::Unread;
@@ -111,7 +111,7 @@ impl Replica {
     /// Entries of the parcel index are no records.
     ///
     /// The leaves of an open handoff count for their receiver. But a replica that may be salvaged or discarded must show all it has.
-    fn records_to_show(&self, env: &Env) -> usize {
+    fn records_to_show(&self, env: &Network) -> usize {
         let state = &self.core.state;
         let is_stopped = self.is_halted() || self.is_kept() || self.outlook(env) == LeaderStatus::NoMajority;
         let runs = state.ledger.handoffs.outgoing().iter().map(|open| &open.forwarding);
@@ -133,7 +133,7 @@ impl Replica {
         Some(applied)
     }
 
-    fn repair_status(&self, env: &Env) -> RepairStatus {
+    fn repair_status(&self, env: &Network) -> RepairStatus {
         let is_stranded = self.outlook(env) == LeaderStatus::NoMajority;
         let extents =
             self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);

@@ -24,7 +24,7 @@ use rightlink_tree::{Fences, Key, Level};
 use super::Copies;
 use super::relay::send;
 use crate::base::codec;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::routing::{Exchange, RelayMessage};
 use crate::{MachineId, Time};
 
@@ -68,7 +68,7 @@ impl AntiEntropy {
     }
 
     /// Compares a neighbour's digest with this machine's, and begins a pull if one is called for.
-    pub fn compare(&mut self, source: MachineId, digest: u64, copies: &Copies, env: &mut Env) {
+    pub fn compare(&mut self, source: MachineId, digest: u64, copies: &Copies, env: &mut Network) {
         let differs = digest != copies.digest();
         env.counters.copies_compared += 1;
         env.counters.copies_stale += u64::from(differs);
@@ -92,7 +92,7 @@ impl AntiEntropy {
         level: Level,
         low: &Key,
         copies: &Copies,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let sections = copies
             .level(level)
@@ -108,7 +108,7 @@ impl AntiEntropy {
         level: Level,
         keys: &Fences,
         copies: &Copies,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let pages = copies.level(level).into_iter().flat_map(|runs| runs.pages(&keys.low, BLOCKS_PER_PAGE));
         let pages: Vec<_> =
@@ -129,7 +129,7 @@ impl AntiEntropy {
         level: Level,
         pages: Vec<(Fences, u64)>,
         copies: &Copies,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let Some(pull) = self.pull.as_mut().filter(|pull| pull.exchange == exchange) else { return };
         let differs = |(page, digest): &(Fences, u64)| {
@@ -142,13 +142,13 @@ impl AntiEntropy {
     }
 
     /// The runs that were asked for have been merged, except for those inside `rest`.
-    pub fn handle_runs(&mut self, exchange: Exchange, rest: Option<Fences>, env: &mut Env) {
+    pub fn handle_runs(&mut self, exchange: Exchange, rest: Option<Fences>, env: &mut Network) {
         let Some(pull) = self.pull.as_mut().filter(|pull| pull.exchange == exchange) else { return };
         pull.differing.extend(rest);
         self.ask_next(env);
     }
 
-    fn ask_next(&mut self, env: &mut Env) {
+    fn ask_next(&mut self, env: &mut Network) {
         let pull = self.pull.as_mut().expect("a pull is under way");
         (pull.exchange, pull.deadline) = open_exchange(env);
         let request = if let Some(page) = pull.differing.pop() {
@@ -165,7 +165,13 @@ impl AntiEntropy {
     }
 }
 
-fn digests(exchange: Exchange, level: Level, parts: Vec<Fences>, copies: &Copies, env: &Env) -> RelayMessage {
+fn digests(
+    exchange: Exchange,
+    level: Level,
+    parts: Vec<Fences>,
+    copies: &Copies,
+    env: &Context,
+) -> RelayMessage {
     let digest = |part: Fences| Some((part.clone(), copies.level(level)?.digest(&part)));
     let mut digests = parts.into_iter().filter_map(digest).collect();
     codec::truncate_to(&mut digests, env.limits.frame_bytes / 2);
@@ -173,6 +179,6 @@ fn digests(exchange: Exchange, level: Level, parts: Vec<Fences>, copies: &Copies
 }
 
 /// Returns the number of a new request, and its deadline.
-fn open_exchange(env: &mut Env) -> (Exchange, Time) {
+fn open_exchange(env: &mut Network) -> (Exchange, Time) {
     (Exchange(env.rng.u64(..)), env.now + ANSWER_TIMEOUT + env.peers.lenience())
 }

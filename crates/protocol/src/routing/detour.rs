@@ -7,7 +7,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
 use super::SearchContext;
 use crate::Time;
 use crate::cluster::leader_cache::Target;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::query::SearchId;
 use crate::message::routing::{Finding, Topic};
 
@@ -59,7 +59,7 @@ impl Detour {
         Some(finding)
     }
 
-    pub fn is_worth_asking(&self, holder: GroupId, env: &mut Env) -> bool {
+    pub fn is_worth_asking(&self, holder: GroupId, env: &mut Network) -> bool {
         !self.tried.contains(&holder) && env.leader_of(holder) != Target::Down
     }
 
@@ -71,7 +71,7 @@ impl Detour {
     }
 
     /// Whether to take it from this finding that no live group has the key.
-    pub fn believes(&mut self, finding: &Finding, env: &mut Env) -> bool {
+    pub fn believes(&mut self, finding: &Finding, env: &mut Network) -> bool {
         let is_outdated = finding
             .holder
             .is_some_and(|holder| Some(holder) == self.disowner && env.leader_of(holder) != Target::Down);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rightlink_tree::GroupId;
 
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::{MachineId, Time};
@@ -25,7 +25,7 @@ pub struct Inquirers {
 
 impl Inquirers {
     /// Answers a question about who leads `group`, and remembers it if this machine may yet be elected.
-    pub fn answer(&mut self, from: MachineId, group: GroupId, outlook: LeaderStatus, env: &mut Env) {
+    pub fn answer(&mut self, from: MachineId, group: GroupId, outlook: LeaderStatus, env: &mut Network) {
         env.send(from, Message::LeaderStatus(group, outlook));
         if matches!(outlook, LeaderStatus::Following(_) | LeaderStatus::Electing) {
             let (machines, asked_at) = self.by_group.entry(group).or_default();

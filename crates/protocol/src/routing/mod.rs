@@ -6,6 +6,7 @@ mod copies;
 mod crowds;
 mod detour;
 mod inquirers;
+mod neighbours;
 mod relay;
 mod search;
 mod searches;
@@ -14,6 +15,7 @@ mod trail;
 
 pub use self::copies::Copies;
 pub use self::inquirers::Inquirers;
+pub use self::neighbours::Neighbours;
 pub use self::relay::Relays;
 pub use self::search::SearchContext;
 pub use self::searches::{Finished, LookupId, Owner, PassId, Searches};

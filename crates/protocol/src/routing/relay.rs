@@ -13,7 +13,7 @@ use super::anti_entropy::AntiEntropy;
 use crate::MachineId;
 use crate::admin::Chore;
 use crate::base::codec;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::Message;
 use crate::message::routing::RelayMessage;
 
@@ -75,13 +75,13 @@ impl Relays {
     }
 
     /// A neighbour's gossip carried this digest of its copies.
-    pub fn handle_digest(&mut self, from: MachineId, digest: u64, copies: &Copies, env: &mut Env) {
+    pub fn handle_digest(&mut self, from: MachineId, digest: u64, copies: &Copies, env: &mut Network) {
         self.anti_entropy.compare(from, digest, copies, env);
     }
 
     /// Each neighbour hears all the news since its last turn. Those who know still double with every tick, and a
     /// machine sends no more messages in a large cluster than in a small one.
-    pub fn tick(&mut self, copies: &mut Copies, env: &mut Env) {
+    pub fn tick(&mut self, copies: &mut Copies, env: &mut Network) {
         copies.drop_lost_levels(&env.roster);
         if !self.news.is_empty() {
             self.anti_entropy.note_news(env.now);
@@ -101,7 +101,7 @@ impl Relays {
 }
 
 /// Sends the message, unless an operator has suspended relays.
-pub(super) fn send(to: MachineId, message: RelayMessage, env: &mut Env) {
+pub(super) fn send(to: MachineId, message: RelayMessage, env: &mut Network) {
     if !env.is_held(Chore::Relays) {
         env.counters.relays_sent +=
             u64::from(matches!(message, RelayMessage::News(_) | RelayMessage::Runs(..)));

@@ -18,7 +18,7 @@ use crate::base::deadline::Deadline;
 use crate::base::overload::retry_budget::RetryBudget;
 use crate::base::overload::value_budget;
 use crate::base::overload::value_budget::VALUE_BUDGET_BYTES;
-use crate::env::Env;
+use crate::env::Context;
 use crate::message::Message;
 use crate::message::query::{Answer, Ask, Found, InternalQueryId, SearchId, Ticket};
 use crate::{ClientId, MachineId, PartyId, Time};
@@ -47,6 +47,7 @@ pub enum Owner {
         id: u64,
         caller: Option<Caller>,
         has_route: bool,
+        wants_neighbours: bool,
     },
     InternalQuery(GroupId, InternalQueryId),
     /// A lookup of a parcel, and which of its searches this is.
@@ -232,7 +233,7 @@ impl Searches {
 
     /// Ends those of them whose clients can ask another machine. One that may be cut off would keep them for a second, and then
     /// call a healthy range unavailable (Rule 5).
-    pub fn send_stalled_back(&mut self, env: &Env) {
+    pub fn send_stalled_back(&mut self, env: &Context) {
         let has_route =
             |id: &SearchId| matches!(self.active[id].owner, Owner::Client { has_route: true, .. });
         for id in self.stalled.iter().copied().filter(has_route).collect::<Vec<_>>() {
@@ -274,7 +275,7 @@ impl Searches {
         }
     }
 
-    fn proceed(&mut self, id: SearchId, next: Next, env: &Env) {
+    fn proceed(&mut self, id: SearchId, next: Next, env: &Context) {
         let search = self.active.get_mut(&id).expect("the search is active");
         self.timers.remove(&(search.wake, id));
         self.stalled.remove(&id);

@@ -3,6 +3,7 @@
 //! Every replica that has applied the same log holds the same state, although each lays it out on its own
 //! disk in its own way. The operations that change it are in [`crate::ops`].
 
+pub(crate) mod entries;
 mod givers;
 pub(crate) mod handoffs;
 mod incoming;
@@ -26,10 +27,11 @@ pub use self::incoming::Incoming;
 pub use self::index::{Debt, DebtId, Indexed, SortedPayment};
 pub use self::leaves::leaf::{EncodedSegment, Leaf, LeafRow, PendingLayout};
 pub use self::leaves::node::{
-    Body, Duties, Node, NodeImage, Span, everything, read_ahead, read_ahead_by, span_of,
+    Body, Duties, Node, NodeImage, Span, change_leaf, everything, read_ahead, read_ahead_by, span_of,
 };
 pub use self::leaves::nodes::{NodeKey, Nodes};
 pub use self::leaves::past::Past;
+pub use self::leaves::redo::RedoBatches;
 pub use self::leaves::view::{Source, View};
 pub use self::lineage::{Descent, Members};
 pub use self::pins::{Pin, Pins};
@@ -91,6 +93,7 @@ extension! {
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
         80 => pub pins: Pins,
+        81 => pub mandate: crate::roster::Mandate,
         40 => pub rebuilt: RebuiltRanges,
         /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
         41 => pub committed: Option<(Index, Revision)>,
@@ -111,11 +114,22 @@ const _: fn(GroupMeta) = |ledger| {
         removals,
         pins,
         rebuilt,
+        mandate,
         committed,
         descent,
     } = ext;
-    let _travels =
-        (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
+    let _travels = (
+        sessions,
+        last_revision,
+        indexed,
+        entries_lost_in,
+        givers,
+        removals,
+        rebuilt,
+        descent,
+        pins,
+        mandate,
+    );
     let _stays = (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed);
 };
 

@@ -173,9 +173,9 @@ impl RemovalNotes {
     /// Whether the group may have removed some of these keys by itself. A backup keeps those until a note names them.
     pub fn has_lost(&self, keys: &Fences) -> bool {
         let causes = [Cause::Expiry, Cause::GiveUp].into_iter();
-        causes
-            .filter_map(|cause| self.by_cause.get(&cause))
-            .any(|notes| notes.overlapping(keys).next().is_some())
+        let notes = causes.filter_map(|cause| self.by_cause.get(&cause));
+        // The note at `LAST_DROPPED` is no expiry, although the last leaf covers it.
+        notes.flat_map(|notes| notes.overlapping(keys)).any(|note| owned(note).0 != keys_of_last_dropped())
     }
 
     /// Notes what it costs that these notes of deletes have been dropped. Those of a depot become one.

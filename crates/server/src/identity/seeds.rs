@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rightlink_access::{Credentials, Guard};
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::{ClusterId, Machine};
 use rightlink_wire::{Address, Hello};
 
@@ -133,7 +133,7 @@ impl Unlisted {
             guard,
             driver,
         };
-        seeds.ask(machine.roster().cluster);
+        seeds.ask(machine);
         seeds
     }
 
@@ -159,17 +159,18 @@ impl Unlisted {
                 self.silent.join(", ")
             );
         }
-        self.ask(machine.roster().cluster);
+        self.ask(machine);
     }
 
     /// A seed that is in no cluster stays silent, since it may have lost the disk that would know better.
-    fn ask(&self, ours: ClusterId) {
+    fn ask(&self, machine: &Machine) {
+        let (ours, question) = (machine.roster().cluster, machine.question_for_seeds());
         let seeds = Vec::from_iter(self.silent.iter().chain(&self.answered).take(MAX_ASKED).cloned());
         let (guard, rosters, answers) = (self.guard.clone(), self.driver.clone(), self.driver.clone());
         let fetch = move |_, mut call: Call| {
             call.require_machine(guard.as_deref()).ok()?;
             if call.cluster? == ours {
-                let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
+                let AdminReply::Roster(roster) = call.ask(&question).ok()? else { return None };
                 rosters.post(Notice::SeedRoster(roster));
             }
             Some(())

@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -33,7 +33,7 @@ pub struct Stream {
     output: Vec<u8>,
     /// How much of `output` the kernel has taken.
     sent: usize,
-    /// The size of the last output, as a guess at the next.
+    /// The size of the last output. The next gets twice that room, since to outgrow it costs a copy.
     last_output_bytes: usize,
     // Readiness is reported only when it changes, so it has to be remembered.
     readable: bool,
@@ -204,16 +204,34 @@ impl Stream {
     pub fn next_frame(&mut self, max_len: usize) -> Result<Option<Bytes>, WireError> {
         self.input_peak = self.input_peak.max(self.input.len());
         let frame = self.framing.split(&mut self.input, max_len)?;
-        if frame.is_some() {
+        self.note_taken(frame.as_ref().map(Bytes::len));
+        Ok(frame)
+    }
+
+    /// Returns the next frame's payload where it lies, if it is whole, sound and short enough, and what to [`Stream::pass_frame`].
+    #[inline]
+    pub fn peek_frame(&self, max_len: usize) -> Option<(&[u8], usize)> {
+        self.framing.peek(&self.input, max_len)
+    }
+
+    #[inline]
+    pub fn pass_frame(&mut self, len: usize) {
+        self.input_peak = self.input_peak.max(self.input.len());
+        self.input.advance(len);
+        self.note_taken(Some(len));
+    }
+
+    #[inline]
+    fn note_taken(&mut self, frame_bytes: Option<usize>) {
+        if frame_bytes.is_some() {
             self.read_since_frame = 0;
         }
         // The beginning of the next frame moves out, or one byte would keep the whole buffer of the last.
         // It does so at once if that is cheap, since a client may be held back before its next frame is looked for.
-        let is_rest_small = frame.as_ref().is_none_or(|frame| self.input.len() <= frame.len());
+        let is_rest_small = frame_bytes.is_none_or(|bytes| self.input.len() <= bytes);
         if self.input.len() < self.input_peak && is_rest_small {
             self.keep_input_from(0);
         }
-        Ok(frame)
     }
 
     /// What has been read and not yet taken.
@@ -249,7 +267,7 @@ impl Stream {
     /// Where to append frames.
     pub fn output(&mut self) -> &mut Vec<u8> {
         if self.output.capacity() == 0 {
-            self.output.reserve(self.last_output_bytes.clamp(MIN_OUTPUT_BYTES, MAX_OUTPUT_GUESS_BYTES));
+            self.output.reserve((2 * self.last_output_bytes).clamp(MIN_OUTPUT_BYTES, MAX_OUTPUT_GUESS_BYTES));
         }
         &mut self.output
     }

@@ -1,6 +1,5 @@
 //! Measures of how busy a machine is.
 
 pub(crate) mod busy;
-pub(crate) mod queue_timer;
 pub(crate) mod saturation;
 pub(crate) mod steal;

@@ -20,13 +20,13 @@ impl SaturationMeter {
         SaturationMeter { span_began: now, driver_work: Duration::ZERO, io_work: Duration::ZERO }
     }
 
-    /// Records a turn of the driver's. At the end of each span, returns the share of it in which the busier kind of
-    /// thread was working. `io_work` is how long the average I/O thread has worked so far.
-    pub fn note_turn(&mut self, began: Instant, now: Instant, io_work: Duration) -> Option<f32> {
+    /// Records a turn of the driver's. At the end of each span, returns the shares of it in which the driver and the average
+    /// I/O thread were working. `io_work` is how long the average I/O thread has worked so far.
+    pub fn note_turn(&mut self, began: Instant, now: Instant, io_work: Duration) -> Option<[f32; 2]> {
         self.driver_work += now - began;
         let elapsed = Some(now - self.span_began).filter(|&elapsed| elapsed >= SPAN)?;
-        let work = self.driver_work.max(io_work - self.io_work);
+        let work = [self.driver_work, io_work - self.io_work];
         *self = SaturationMeter { io_work, ..SaturationMeter::new(now) };
-        Some(work.div_duration_f32(elapsed).min(1.0))
+        Some(work.map(|work| work.div_duration_f32(elapsed).min(1.0)))
     }
 }

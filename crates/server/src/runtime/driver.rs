@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use rightlink_access::Guard;
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::roster::Applicant;
-use rightlink_protocol::{ClientId, ClusterId};
+use rightlink_protocol::{ClientId, ClusterId, FairQueue};
 use rightlink_wire::{Address, Request, Response};
 
 use crate::ServerError;
@@ -24,7 +24,7 @@ use crate::identity::waiting::{Answer, Waiting};
 use crate::identity::{fork, shard_folders, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
-use crate::net::clients::Clients;
+use crate::net::clients::{Clients, MAX_QUEUE};
 use crate::net::format::StatedFormat;
 use crate::net::naming::Naming;
 use crate::overload::saturation::SaturationMeter;
@@ -38,6 +38,8 @@ use crate::runtime::shards::{Order, ShardState, Shards};
 /// a queue that is several turns long anyway, up to the second number.
 const REQUESTS_PER_TURN: (usize, usize) = (256, 2048);
 const TURNS_A_BACKLOG: usize = 4;
+/// But it takes no more than the last turn's pace serves in this time. A request waits for several turns, whoever has filled them.
+const LONGEST_TURN: Duration = Duration::from_millis(20);
 /// A turn that takes this long is logged, at the level `debug`.
 const LONG_TURN: Duration = Duration::from_millis(3);
 /// How long a planned stop waits for other machines to take over its groups.
@@ -59,6 +61,7 @@ pub struct Node {
     /// What `--shards` says.
     pub shards: Option<usize>,
     pub memory: Memory,
+    pub commit_turns: Arc<rightlink_disk::log::CommitTurns>,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
     pub format: StatedFormat,
@@ -132,7 +135,11 @@ pub struct Driver {
     phase: Phase,
     host: Host,
     notices: VecDeque<Notice>,
+    /// The requests that have been read in this turn, and those that wait from earlier ones.
     requests: VecDeque<(ClientId, Request)>,
+    queue: FairQueue,
+    /// How many requests a turn of [`LONGEST_TURN`] would take.
+    affordable: usize,
     /// When the next turn must begin even if nothing arrives.
     due: Option<Instant>,
     saturation: SaturationMeter,
@@ -150,6 +157,8 @@ impl Driver {
             host,
             notices,
             requests,
+            queue: FairQueue::new(MAX_QUEUE),
+            affordable: usize::MAX,
             due: Some(Instant::now()),
             saturation: SaturationMeter::new(Instant::now()),
             is_told_to_stop: false,
@@ -268,29 +277,31 @@ impl Driver {
         while let Some(notice) = self.notices.pop_front() {
             self.handle_notice(began, notice)?;
         }
-        self.host.clients.receive(&mut self.requests);
+        self.host.clients.receive_beside(self.queue.value_bytes(), &mut self.requests);
         // The process may have been paused meanwhile, and a request must not be judged by a time from before it came.
         let now = Instant::now();
         self.answer_while_waiting(now)?;
 
         self.due = None;
-        let (waiting, mut laps) = (self.requests.len(), [now; 4]);
+        let (waiting, mut laps) = (self.requests.len() + self.queue.len(), [now; 4]);
         if let Phase::Member(member) = &mut self.phase {
             laps[0] = Instant::now();
             member.receive_from_peers(now);
             laps[1] = Instant::now();
-            let taken =
-                (waiting / TURNS_A_BACKLOG).clamp(REQUESTS_PER_TURN.0, REQUESTS_PER_TURN.1).min(waiting);
-            member.handle_requests(now, &mut self.requests, taken, &mut self.host.clients);
+            let most = (waiting / TURNS_A_BACKLOG)
+                .min(self.affordable)
+                .clamp(REQUESTS_PER_TURN.0, REQUESTS_PER_TURN.1);
+            member.handle_requests(now, (&mut self.requests, &mut self.queue), most, &mut self.host.clients);
             laps[2] = Instant::now();
             self.due = member.act(now, &mut self.host.clients)?;
             laps[3] = Instant::now();
+            self.affordable = (most as f32 * LONGEST_TURN.div_duration_f32(laps[3] - began)) as usize;
             member.check_not_evicted()?;
         }
         self.host.clients.flush();
         self.end_turn(began, laps, waiting);
         if let Phase::Member(member) = &mut self.phase
-            && self.requests.is_empty()
+            && self.queue.is_empty()
             && !self.host.events.was_full()
             && !self.host.clients.is_busy()
         {
@@ -320,10 +331,9 @@ impl Driver {
                 "requests waited for one turn"
             );
         }
-        if let Some(share) = self.saturation.note_turn(began, now, clients.io_work_time())
-            && let Phase::Member(member) = &mut self.phase
-        {
-            member.handle_saturation(share);
+        let shares = self.saturation.note_turn(began, now, clients.io_work_time());
+        if let Phase::Member(member) = &mut self.phase {
+            member.handle_turn(now - began, shares);
         }
         clients.follow_load(now, waiting);
     }
@@ -331,7 +341,7 @@ impl Driver {
     /// Sleeps until there is something to do.
     fn wait(&mut self, deadline: Option<Instant>) {
         let Host { events, clients, .. } = &mut self.host;
-        let due = if self.requests.is_empty() {
+        let due = if self.queue.is_empty() {
             self.due.into_iter().chain(deadline).min()
         } else {
             Some(Instant::now())

@@ -16,9 +16,8 @@ use rightlink_protocol::roster::ReceiptKey;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Eviction, Machine, MachineId, RequestQueue, Time, TimeOfDay, codec,
+    ClientId, Config, Effect, Envelope, Eviction, FairQueue, Machine, MachineId, Time, TimeOfDay, codec,
 };
-use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Address, Op, Request, Response};
 
 use crate::ServerError;
@@ -28,11 +27,10 @@ use crate::identity::mark_lock::MarkLock;
 use crate::identity::{seeds, waiting};
 use crate::meter::{Readings, note_stage};
 use crate::net::cert_reloader::Revocations;
-use crate::net::clients::{Clients, MAX_QUEUE, is_bound};
+use crate::net::clients::{self, Clients, is_bound};
 use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
-use crate::overload::queue_timer::QueueTimer;
 use crate::overload::steal::StealMeter;
 use crate::runtime::driver::{Host, Node};
 use crate::runtime::mailbox::Mailbox;
@@ -48,7 +46,6 @@ const BUSY_SPAN: Duration = Duration::from_secs(1);
 const CPU_WAIT_SPAN: Duration = Duration::from_millis(250);
 /// A batch of the log that waits this long for its sync is logged, at the level `debug`.
 const SLOW_SYNC: Duration = Duration::from_millis(5);
-const LOOK_AHEAD: usize = 8;
 
 /// Locks the machine's mark, and returns the options with which its disk finds that and the watermark.
 pub fn locate_marks(
@@ -86,7 +83,6 @@ pub struct Member {
     shard: usize,
     /// How many readings of the memory it has seen.
     memory_readings: usize,
-    queue_timer: QueueTimer,
     ration: Ration,
     /// The last poll reached the bound on its work.
     is_behind: bool,
@@ -106,7 +102,8 @@ impl Member {
         let (mark_lock, marks) = locate_marks(identity.owner(), data_folder, &node)?;
         let identity_files = [data_folder.with_file_name(IDENTITY), data_folder.join(IDENTITY_MIRROR)];
         let constant_files = identity_files.map(|path| (path, identity.encode())).into();
-        let options = rightlink_disk::Options { constant_files, ..marks };
+        let options =
+            rightlink_disk::Options { constant_files, commit_turns: node.commit_turns.clone(), ..marks };
         let to_driver = driver.clone();
         let (disk, recovered) = Disk::open(data_folder, options, move |event| {
             to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
@@ -141,6 +138,7 @@ impl Member {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
+        machine.note_space(disk.space());
         offer_receipt_key(&mut machine, &node);
         machine.declare_zone(host.me.zone.clone());
         machine.want_shards(node.shards);
@@ -201,7 +199,6 @@ impl Member {
             node,
             shard: host.shard,
             memory_readings: 0,
-            queue_timer: QueueTimer::default(),
             ration,
             is_behind: false,
             revocations,
@@ -238,49 +235,29 @@ impl Member {
         }
         self.machine.handle_disk(self.time(now), event);
         self.machine.note_free_bytes(self.disk.free_bytes());
-        self.machine.note_headroom(self.disk.headroom_bytes());
+        self.machine.note_space(self.disk.space());
         self.machine.note_file_trouble(self.disk.trouble());
     }
 
-    /// Takes the first `count`. Their keys were written on another core, so each is fetched a little ahead.
+    /// Queues the `arrivals`, and has the machine take up to `most` of all that wait.
     pub fn handle_requests(
         &mut self,
         now: Instant,
-        requests: &mut VecDeque<(ClientId, Request)>,
-        count: usize,
+        (arrivals, queue): (&mut VecDeque<(ClientId, Request)>, &mut FairQueue),
+        most: usize,
         clients: &mut Clients,
     ) {
         let time = self.time(now);
         look_for_gap(&mut self.gaps, self.epoch, &mut self.machine);
-        let new = self.queue_timer.waiting().max(count);
-        let delay = self.queue_timer.leave(now, count);
-        // The queue shrinks by one turn's requests before the rooms see that there is space again.
-        let queue = RequestQueue { delay, is_full: requests.len() + 2 * count >= MAX_QUEUE };
-        self.machine.handle_queue(queue);
-
-        // A new request that could only wait out its time goes first, so that it is refused at once.
-        if requests.range(new..).any(|(_, request)| queue.is_too_slow_for(request.time_left)) {
-            for (client, request) in requests.split_off(new) {
-                if queue.is_too_slow_for(request.time_left) {
-                    self.handle_request(now, time, client, request, clients);
-                } else {
-                    requests.push_back((client, request));
-                }
-            }
-        }
-        self.queue_timer.arrive(now, requests.len() - new);
-
-        for _ in 0..count {
-            let Some((client, request)) = requests.pop_front() else { break };
-            if let Some(Point::At(key)) = requests.get(LOOK_AHEAD).and_then(|(_, request)| request.op.point())
-            {
-                prefetch_bytes(key);
-            }
+        let state = queue.turn(time, arrivals, most, |client, request, waited| {
+            self.machine.handle_wait(client, waited);
             self.handle_request(now, time, client, request, clients);
-        }
+        });
+        queue.take_refusals().for_each(|(client, refusal)| clients.reply(client, refusal));
+        self.machine.handle_queue(state);
     }
 
-    #[inline]
+    #[inline(always)]
     fn handle_request(
         &mut self,
         now: Instant,
@@ -361,6 +338,7 @@ impl Member {
             self.machine.handle_unused_cache_elsewhere(unused);
         }
         self.peers.count_segments(now, |peer, sent, lost| self.machine.handle_segments(peer, sent, lost));
+        self.machine.look_for_lost_hosts(self.time(now), |peer| self.peers.is_unacknowledged(peer));
         self.machine.handle_latency(self.readings.take_slowest());
         if self.machine.poll_messages(self.time(now), &mut self.effects) {
             self.carry_out_effects(now, clients)?;
@@ -382,11 +360,11 @@ impl Member {
         clients: &mut Clients,
     ) -> Result<Option<Instant>, ServerError> {
         self.follow_format(now)?;
-        let mut effects = self.effects.drain(..);
+        let mut effects = self.effects.iter_mut();
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()
         {
-            match effect {
+            match std::mem::replace(effect, Effect::Reply(ClientId(0), Response::progress())) {
                 Effect::Disk(request) => self.disk.submit(request),
                 Effect::Send { to, address, envelope } => {
                     self.peers.send(now, (to, envelope.to_start), address, |out| {
@@ -401,12 +379,17 @@ impl Member {
             revocations.follow(now, &self.machine);
         }
         let is_on_probation = clients.share_probation(self.machine.is_on_probation());
-        for effect in effects {
-            let Effect::Reply(client, mut response) = effect else { unreachable!("replies come last") };
+        // A response is large, so it is encoded where it lies.
+        while let Some(effect) = effects.next() {
+            if let Some(Effect::Reply(client, response)) = effects.as_slice().get(clients::LOOK_AHEAD) {
+                clients.prefetch(*client, response);
+            }
+            let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
             response.on_probation |= is_on_probation;
-            note_stage("answered", client, response.id);
-            clients.reply(client, response);
+            note_stage("answered", *client, response.id);
+            clients.reply_in_place(*client, response);
         }
+        self.effects.clear();
         Ok(peers_due)
     }
 
@@ -424,8 +407,13 @@ impl Member {
         Ok(())
     }
 
-    pub fn handle_saturation(&mut self, share: f32) {
-        self.machine.handle_saturation(share);
+    /// Takes the `length` of a turn, and now and then the `shares` of the time in which this thread and the I/O threads have worked.
+    pub fn handle_turn(&mut self, length: Duration, shares: Option<[f32; 2]>) {
+        self.machine.handle_turn(length);
+        if let Some([own, io]) = shares {
+            self.machine.handle_saturation(own.max(io));
+            self.machine.handle_io_share(io);
+        }
     }
 
     pub fn rest(&mut self, has_io_threads: bool) {

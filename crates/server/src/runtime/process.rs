@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::mpsc;
 use std::{env, mem, panic, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -14,7 +15,7 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::server::Ending;
-use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
+use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError};
 
 /// Lines beyond these are dropped.
 const UNWRITTEN_LINES: usize = 1024;
@@ -33,11 +34,20 @@ pub enum LogFormat {
 /// whatever the load.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     let (flush_on_drop, signals) = take_over_process(log)?;
+    if crate::largest_cache_mb() == Some(options.cache_mb) {
+        let cache_mb = options.cache_mb;
+        tracing::warn!(
+            event = "cache_limited",
+            cache_mb,
+            "the cgroup's limit on memory allows no larger --cache-mb"
+        );
+    }
     // The file may be replaced while the node runs, and its path is then no longer to be had.
     let program = env::current_exe();
     let io_threads = io_threads(options.is_small())?;
     let server = Server::open(options, io_threads)?;
-    stop_on_signal(signals, server.stopper())?;
+    let stopper = server.stopper();
+    stop_on_signal(signals, move || stopper.stop())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
     let Ending::Forked = server.serve_then(mem::forget)? else { return Ok(()) };
     drop(flush_on_drop);
@@ -47,12 +57,33 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     Err(ServerError::while_trying_to("start again in the new cluster")(error))
 }
 
-/// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
-pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
+/// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`]. Whenever `moves` gives other options, as for another
+/// site, it begins again with those.
+pub fn run_proxy(
+    options: ProxyOptions,
+    moves: impl Iterator<Item = ProxyOptions> + Send + 'static,
+    log: LogFormat,
+) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let proxy = ProxyServer::open(options, io_threads(false)?)?;
-    stop_on_signal(signals, proxy.stopper())?;
-    proxy.serve();
+    let (moved, mut orders) = mpsc::channel();
+    let signalled = moved.clone();
+    stop_on_signal(signals, move || _ = signalled.send(None))?;
+    thread::spawn(move || moves.for_each(|options| _ = moved.send(Some(options))));
+    let mut next = Some(options);
+    while let Some(options) = next.take() {
+        let proxy = ProxyServer::open(options, io_threads(false)?)?;
+        let (stopper, orders, order) = (proxy.stopper(), &mut orders, &mut next);
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                *order = orders.recv().ok().flatten();
+                stopper.stop();
+            });
+            proxy.serve();
+        });
+        if let Some(ProxyOptions { cluster: Some(cluster), .. }) = &next {
+            tracing::warn!(event = "moved", %cluster, "another site has taken over, and is served from now on");
+        }
+    }
     Ok(())
 }
 
@@ -65,7 +96,7 @@ fn take_over_process(log: LogFormat) -> Result<(WorkerGuard, Signals), ServerErr
     Ok((flush_on_drop, signals))
 }
 
-fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerError> {
+fn stop_on_signal(mut signals: Signals, obey: impl Fn() + Send + 'static) -> Result<(), ServerError> {
     let stop = move || {
         for signal in signals.forever() {
             match signal {
@@ -73,7 +104,7 @@ fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerEr
                 SIGHUP => tracing::info!(
                     "SIGHUP changes nothing: certificates are read every second, and settings at a start"
                 ),
-                _ => stopper.stop(),
+                _ => obey(),
             }
         }
     };
@@ -86,7 +117,8 @@ const MAX_IO_THREADS: usize = 4;
 
 fn io_threads(is_small: bool) -> Result<IoThreads, ServerError> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let usual = IoThreads::WhenBusy(if is_small { 0 } else { (cores / 2).min(MAX_IO_THREADS) });
+    let usual =
+        IoThreads::WhenBusy(if is_small { 0 } else { cores.div_ceil(2).min(cores - 1).min(MAX_IO_THREADS) });
     let parse = |text: &str| text.parse().ok().filter(|&count| count <= 64);
     Ok(variable("RIGHTLINK_IO_THREADS", "a number from 0 to 64", parse)?.map_or(usual, IoThreads::Fixed))
 }

@@ -94,11 +94,11 @@ impl Shards {
                 .iter()
                 .filter_map(|(&group, entry)| Some((group, entry.holders().find_map(shard_of)?)));
             first.clients.exchange().set_homes(homes.collect());
-            let shares_host =
-                |(_, entry): &(_, &MachineEntry)| host_of(&entry.address) == host_of(&first.me.address);
-            let cores = thread::available_parallelism().map_or(1, usize::from);
-            first.clients.exchange().share_cores(cores / roster.nodes().filter(shares_host).count().max(1));
         }
+        let shares_host =
+            |(_, entry): &(_, &MachineEntry)| host_of(&entry.address) == host_of(&first.me.address);
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        first.clients.exchange().share_cores(cores / roster.nodes().filter(shares_host).count().max(1));
         Ok(())
     }
 

@@ -72,6 +72,8 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
         // The other shards of a lost node return with their disks, and keep what the recovery has not read.
         workload.run_for(Duration::from_secs(3), world)?;
         world.save_remains()?;
+    } else if matches!(incident, Incident::TwoDisksLost) {
+        world.save_unfinished_copies()?;
     }
     Ok(())
 }

@@ -93,7 +93,7 @@ impl Plan {
         let limits = Limits { unsealed_nodes, tails_for_absentee: 1, ..plan.setup.limits };
         Plan {
             mischief: plan.mischief - MIX_UPS - Mischief::GreyLink,
-            setup: Setup { costs: None, limits, ..plan.setup },
+            setup: Setup { costs: None, disk_bytes: &[], limits, ..plan.setup },
             ..plan
         }
     }
@@ -129,6 +129,8 @@ impl Plan {
             setup.limits.tails_for_absentee = 1;
         }
         // An outage is staged against groups that keep their members.
+        let unequal: &[u64] = if theme == Outage { &[] } else { &[1 << 30, 3 << 30, 1 << 30, 1 << 28] };
+        setup.disk_bytes = pick(&[&[], &[], &[1 << 30], &[1 << 30], unequal], &mut own_rng);
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {
             let mut own_rng = Rng::with_seed(setup.seed / 3);
@@ -160,6 +162,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         ..Settings::default()
     };
     Setup {
+        disk_bytes: &[],
         recovery_grace: Duration::ZERO,
         seed: rng.u64(..),
         machines,

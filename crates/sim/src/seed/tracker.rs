@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_history::draw_parcel_operation;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Setting};
-use rightlink_wire::{Op, Outcome, Where};
+use rightlink_wire::{Op, Outcome, PREFIX_BYTES, Where, Write};
 
 use crate::world::{ClientKind, ClientNo, Ticket, World};
 use crate::{Broken, Violation};
@@ -22,7 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub struct Tracker {
     rng: Rng,
     client: ClientNo,
-    under_way: Vec<Ticket>,
+    /// Each with its parcel, if it is a put.
+    under_way: Vec<(Ticket, Option<Bytes>)>,
     operations: u64,
     due: Time,
 }
@@ -38,9 +40,22 @@ impl Tracker {
     }
 
     pub fn step(&mut self, world: &mut World) {
-        self.under_way.retain(|&ticket| !world.has_ended(ticket));
-        if world.now() < self.due || self.under_way.len() >= MAX_UNDER_WAY {
+        let ended = Vec::from_iter(self.under_way.extract_if(.., |(ticket, _)| world.has_ended(*ticket)));
+        // A scan is likeliest to be missed at once, by a round that began before it was written.
+        for parcel in ended.into_iter().filter_map(|(_, parcel)| parcel) {
+            let lookup = Op::Where(Box::new(Where { parcel, ..Where::default() }));
+            self.under_way.push((world.submit(self.client, lookup, TIMEOUT), None));
+        }
+        if world.now() < self.due || self.under_way.len() >= 4 * MAX_UNDER_WAY {
             return;
+        }
+        // The others wait while a group is silent, which is when a stale answer is likeliest to be wrong.
+        if self.under_way.len() >= MAX_UNDER_WAY {
+            let generation = (self.operations / OPERATIONS_A_GENERATION).saturating_sub(self.rng.u64(..2));
+            let parcel = format!("{generation}-{}", self.rng.u8(..2)).into();
+            let lookup = Op::Where(Box::new(Where { parcel, max_staleness: PATIENCE, ..Where::default() }));
+            self.due = world.now() + 4 * GAP;
+            return self.under_way.push((world.submit(self.client, lookup, TIMEOUT), None));
         }
         (self.due, self.operations) = (world.now() + GAP, self.operations + 1);
         let op = match self.rng.u16(..400) {
@@ -51,7 +66,11 @@ impl Tracker {
                 draw_parcel_operation(self.operations / OPERATIONS_A_GENERATION, value, &mut self.rng)
             }
         };
-        self.under_way.push(world.submit(self.client, op, TIMEOUT));
+        let parcel = match &op {
+            Op::Write { write: Write::Put { key, .. }, .. } => Some(key.slice(PREFIX_BYTES..)),
+            _ => None,
+        };
+        self.under_way.push((world.submit(self.client, op, TIMEOUT), parcel));
     }
 
     /// Demands a whole answer for every parcel from a healed cluster.

@@ -428,7 +428,7 @@ impl Disk {
         Some(DiskEvent::LogRoom { after: self.image.last(), bytes, store_bytes })
     }
 
-    fn live_log_bytes(&self) -> u64 {
+    pub fn live_log_bytes(&self) -> u64 {
         self.image.log.iter().map(|batch| (batch.len() as u64).next_multiple_of(LOG_SECTOR_BYTES)).sum()
     }
 

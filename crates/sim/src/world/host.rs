@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::compat::Addition;
 use rightlink_protocol::roster::{Applicant, Roster};
-use rightlink_protocol::storage::{DiskEvent, DiskRequest};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, DiskSpace};
 use rightlink_protocol::{
     ClientId, ClusterId, Config, Effect, Envelope, Format, Machine, MachineId, Moment, RequestQueue, Start,
     Time, TimeOfDay, Uptime, codec,
@@ -173,6 +173,10 @@ impl Host {
         self.process.iter_mut().for_each(|process| process.machine.allow_leaving(cluster));
     }
 
+    pub fn note_space(&mut self, space: Option<DiskSpace>) {
+        self.process.iter_mut().for_each(|process| process.machine.note_space(space));
+    }
+
     pub fn start(&self) -> Option<Start> {
         self.process.as_ref().map(|process| process.start)
     }
@@ -200,9 +204,12 @@ impl World {
     pub(super) fn boot(&mut self, me: MachineId, start: Start) {
         let error = 1.0 + (self.setup.clock_error - 1.0) * self.rng.f64();
         let clock = Clock { began: self.now, rate: if self.rng.bool() { error } else { 1.0 / error } };
+        if clock.rate != 1.0 {
+            trace!(self, Story, "{me} has a clock that runs at {:.3}", clock.rate);
+        }
         let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
         let (trusts_watermark, shards) = (self.setup.trusts_watermarks, self.setup.shards);
-        let is_crowded = self.setup.is_crowded;
+        let (is_crowded, space) = (self.setup.is_crowded, self.space_of(me));
         let host = self.host(me);
         if host.marked_cluster != host.cluster() {
             (host.marked_cluster, host.disk.mark, host.disk.watermark) = (host.cluster(), None, None);
@@ -216,6 +223,7 @@ impl World {
         machine.handle_format(host.disk.image.format);
         machine.want_shards(Some(shards));
         machine.handle_crowding(is_crowded);
+        machine.note_space(space);
         // A simulated machine leaves for good in the step in which it is removed.
         machine.allow_farewell();
         if trusts_watermark {
@@ -379,6 +387,13 @@ impl World {
         }
     }
 
+    /// Gives one of the driver's measures to a machine, if that is running.
+    pub(super) fn tell_measure(&mut self, id: MachineId, measure: impl FnOnce(&mut Machine)) {
+        if let Some(process) = &mut self.host(id).process {
+            measure(&mut process.machine);
+        }
+    }
+
     /// Says how long clients' requests are waiting for a machine. Without a cost model, only the caller can.
     pub fn tell_queue(&mut self, id: MachineId, queue: RequestQueue) {
         if let Some(process) = &mut self.host(id).process {
@@ -435,7 +450,18 @@ impl World {
         Ok(effects)
     }
 
+    /// Lets a machine find out which of its peers' computers are off, or cut off from it.
+    fn look_for_lost_hosts(&mut self, id: MachineId) {
+        let mut process = self.host(id).process.take().expect("it is running");
+        let is_cut = |from, to| self.network.cuts.contains(&(Party::Machine(from), Party::Machine(to)));
+        let is_off = |peer| self.hosts.get(&peer).is_some_and(|host| host.process.is_none() && !host.refuses);
+        let now = process.clock.read(self.now);
+        process.machine.look_for_lost_hosts(now, |peer| is_off(peer) || is_cut(id, peer) || is_cut(peer, id));
+        self.host(id).process = Some(process);
+    }
+
     fn poll_process(&mut self, id: MachineId) -> Result<Vec<Effect>, Violation> {
+        self.look_for_lost_hosts(id);
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         let (now, error, process) =
             (self.now, host.wall_clock_error, host.process.as_mut().expect("it is running"));

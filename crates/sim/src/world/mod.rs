@@ -28,6 +28,7 @@ mod receipts;
 mod recovery;
 mod settle;
 mod shards;
+mod space;
 mod status;
 mod stop;
 mod trace;
@@ -83,6 +84,8 @@ pub struct Setup {
     pub settings: Settings,
     pub limits: Limits,
     pub cache_bytes: usize,
+    /// The sizes of the machines' disks, repeated as often as needed. With none, disks have no size.
+    pub disk_bytes: &'static [u64],
     /// The usual time for a message to travel, and for a disk to sync.
     pub latency: Duration,
     pub sync_time: Duration,
@@ -112,6 +115,7 @@ impl Default for Setup {
             settings: Settings::default(),
             limits: Limits::default(),
             cache_bytes: 1 << 20,
+            disk_bytes: &[],
             latency: Duration::from_micros(200),
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
@@ -292,6 +296,7 @@ impl World {
             Event::Check => {
                 self.agenda.add(self.now + CHECK_EVERY, Event::Check);
                 self.tell_segments();
+                self.tell_space()?;
                 self.check_tree()?;
                 self.check_spread()?;
             }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rightlink_protocol::{Effect, Envelope, MachineId, RequestQueue, Start, Time, codec};
+use rightlink_protocol::{ClientId, Effect, Envelope, FairQueue, MachineId, Start, Time, codec};
 use rightlink_wire::{Op, Request};
 
 use super::World;
@@ -21,6 +21,8 @@ use crate::Violation;
 const BUSY_WINDOW: Duration = Duration::from_secs(1);
 /// How often it is told how long it has waited for a core.
 const CPU_USE_WINDOW: Duration = Duration::from_millis(250);
+
+type Requests = VecDeque<(ClientId, Request)>;
 
 /// What work costs, and how many cores there are to do it.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +39,7 @@ pub struct Costs {
     /// The cost of refusing a request because the queue is full.
     pub refusal: Duration,
     pub requests_per_turn: usize,
-    /// The most clients' requests that wait at one machine. Further ones are refused as overload.
+    /// With so many clients' requests, a machine's queue is full.
     pub queue_limit: usize,
 }
 
@@ -77,8 +79,8 @@ pub struct Scheduler {
 pub struct Thread {
     /// What has arrived since its last turn.
     pub unread: Vec<Input>,
-    /// Clients' requests that it has read and not yet handled, with when it read them.
-    requests: VecDeque<(Time, ConnectionNo, Request)>,
+    /// Clients' requests that it has read and not yet handled, from its first turn on.
+    queue: Option<FairQueue>,
     /// When it joined the run queue, while it is in it.
     waiting_since: Option<Time>,
     turn_ends: Time,
@@ -139,7 +141,9 @@ impl World {
             self.host(id).process.as_mut().expect("it is paused").poll_at = Time::NEVER;
             return Ok(());
         }
-        let mut cost = costs.turn + self.read_inputs(id, costs) + self.handle_requests(id, costs);
+        let mut arrivals = Requests::new();
+        let mut cost = costs.turn + self.read_inputs(id, &mut arrivals, costs);
+        cost += self.handle_requests(id, arrivals, costs);
         let effects = self.collect_effects(id)?;
         cost += costs.packet * count_packets(&effects);
 
@@ -148,21 +152,22 @@ impl World {
         let length = cost * self.host(id).slowdown;
         self.thread(id).turn_ends = self.now + length;
         self.note_busy(id, self.now - waiting_since, length);
+        self.tell_measure(id, |machine| machine.handle_turn(length));
         self.note_cpu_use(id, cost, (self.now - waiting_since) + (length - cost));
-        if !self.thread(id).requests.is_empty() {
+        if self.thread(id).queue.as_ref().is_some_and(|queue| !queue.is_empty()) {
             self.ask_for_turn(id);
         }
         self.carry_out_all(id, effects, length)
     }
 
-    /// Queues or refuses the clients' requests that have arrived, and handles all else. Returns the cost.
-    fn read_inputs(&mut self, id: MachineId, costs: &Costs) -> Duration {
+    /// Adds the clients' requests that have come to `arrivals`, and handles all else. Returns the cost.
+    fn read_inputs(&mut self, id: MachineId, arrivals: &mut Requests, costs: &Costs) -> Duration {
         let (mut cost, mut connections, mut peers) = (Duration::ZERO, BTreeSet::new(), BTreeSet::new());
         for input in std::mem::take(&mut self.thread(id).unread) {
             match input {
                 Input::Request(connection, request) if request.op != Op::Ping => {
                     connections.insert(connection.0);
-                    cost += self.queue_request(id, connection, request, costs);
+                    arrivals.push_back((connection.into(), request));
                 }
                 Input::Envelope(from, ref bytes, _) => {
                     let envelope: Envelope = codec::decode(bytes).expect("a machine encoded it");
@@ -179,35 +184,23 @@ impl World {
         cost + costs.packet * (connections.len() + peers.len()) as u32
     }
 
-    fn queue_request(
-        &mut self,
-        id: MachineId,
-        from: ConnectionNo,
-        request: Request,
-        costs: &Costs,
-    ) -> Duration {
-        let now = self.now;
-        let requests = &mut self.thread(id).requests;
-        if requests.len() < costs.queue_limit {
-            requests.push_back((now, from, request));
-            return Duration::ZERO;
+    /// Queues or refuses the `arrivals`, and handles one turn's share of the requests that wait. Returns the cost.
+    fn handle_requests(&mut self, id: MachineId, mut arrivals: Requests, costs: &Costs) -> Duration {
+        let (now, mut taken) = (self.now, Vec::new());
+        let queue = self.thread(id).queue.get_or_insert_with(|| FairQueue::new(costs.queue_limit));
+        let state = queue.turn(now, &mut arrivals, costs.requests_per_turn, |client, request, waited| {
+            taken.push((client, request, waited))
+        });
+        let refusals: Vec<_> = queue.take_refusals().collect();
+        let cost = costs.message * taken.len() as u32 + costs.refusal * refusals.len() as u32;
+        for (client, refusal) in refusals {
+            self.reply(ConnectionNo(client.0), refusal, Duration::ZERO);
         }
-        self.reply(from, RequestQueue::response_when_full(request.id), Duration::ZERO);
-        costs.refusal
-    }
-
-    /// Handles one turn's share of the queued requests, and returns the cost.
-    fn handle_requests(&mut self, id: MachineId, costs: &Costs) -> Duration {
-        let now = self.now;
-        let requests = &mut self.thread(id).requests;
-        let is_full = requests.len() >= costs.queue_limit;
-        let taken: Vec<_> = requests.drain(..requests.len().min(costs.requests_per_turn)).collect();
-        let cost = costs.message * taken.len() as u32;
-        let delay = taken.last().map_or(Duration::ZERO, |&(read_at, ..)| now - read_at);
-        self.tell_queue(id, RequestQueue { delay, is_full });
-        for (_, connection, request) in taken {
-            self.hand_over(id, Input::Request(connection, request));
+        for (client, request, waited) in taken {
+            self.tell_measure(id, |machine| machine.handle_wait(client, waited));
+            self.hand_over(id, Input::Request(ConnectionNo(client.0), request));
         }
+        self.tell_queue(id, state);
         cost
     }
 

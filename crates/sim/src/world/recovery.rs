@@ -246,6 +246,20 @@ impl World {
         Ok(saved)
     }
 
+    /// Does the same for only those replicas that a loss interrupted in a copy, which a recovery reads and yet keeps (bug 411).
+    pub fn save_unfinished_copies(&mut self) -> Result<(), Violation> {
+        let unfinished = |(id, machine): (MachineId, &Machine)| {
+            let status = machine.status();
+            let kept = status.replicas.iter().filter(|replica| status.unsalvaged.contains(&replica.group));
+            let copies = kept.filter(|replica| replica.repair.fetched_bytes > 0);
+            Vec::from_iter(copies.map(|replica| (id, replica.group)))
+        };
+        for (machine, group) in Vec::from_iter(self.running().flat_map(unfinished)) {
+            self.save_replica(machine, group)?;
+        }
+        Ok(())
+    }
+
     pub(super) fn save_replica(
         &mut self,
         machine: MachineId,

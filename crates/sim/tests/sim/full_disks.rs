@@ -270,3 +270,43 @@ fn a_full_follower_lays_out_no_segment_for_which_it_has_no_room() -> Result {
     assert!(cluster.world.coverage().reached[&Moment::SegmentSealed] > sealed);
     cluster.assert_deleting_frees_room()
 }
+
+/// Bug 62: the follower has no room for what it has missed, which is more than it holds once the rest is deleted.
+#[test]
+fn a_follower_that_has_missed_more_than_fits_starts_afresh_only_beside_two_sound_copies() -> Result {
+    const FULL: MachineId = MachineId(3);
+    for (seed, fault) in (0..12).map(|seed| (seed, seed % 4)) {
+        let disk_bytes = &[1 << 30, 1 << 30, 16 << 20];
+        let mut cluster = Cluster::with(Setup { seed, machines: 3, disk_bytes, ..Setup::default() })?;
+        cluster.put_all(100..400)?;
+        cluster.world.run_for(12 * SECOND)?;
+        cluster.world.inject(Fault::Disk(FULL, DiskHealth::Exhausted))?;
+        cluster.world.run_for(3 * SECOND)?;
+        cluster.put_all(400..700)?;
+        let leader = cluster.world.leader_of(FIRST_GROUP).expect("the group serves");
+        let third =
+            cluster.members.iter().copied().find(|&id| id != FULL && id != leader).expect("there are three");
+        assert!(cluster.writes(Write::Clear { from: key(0).into(), to: Some(key(500).into()) })?);
+        let has_dropped = |world: &World| world.coverage().reached.contains_key(&Moment::ReplicaDropped);
+        if fault == 1 {
+            cluster.world.inject(Fault::Crash(third, Crash::Kill))?;
+            cluster.world.run_for(15 * SECOND)?;
+            assert!(!has_dropped(&cluster.world), "seed {seed}");
+            continue;
+        }
+        let is_freed = |world: &World| world.page_bytes(FULL) < 8 << 20;
+        assert!(cluster.world.run_until(30 * SECOND, is_freed)?, "seed {seed}");
+        cluster.world.inject(Fault::Disk(FULL, DiskHealth::Sound))?;
+        if let Some(&victim) = [leader, FULL].get((fault as usize).wrapping_sub(2)) {
+            cluster.world.run_for(SECOND / 50 * seed as u32)?;
+            cluster.world.inject(Fault::Crash(victim, Crash::Kill))?;
+            cluster.world.inject(Fault::Restart(victim))?;
+        }
+        cluster.world.await_groups()?;
+        cluster.world.inject(Fault::Crash(third, Crash::Kill))?;
+        cluster.put_all(700..710)?;
+        cluster.world.read_back(false)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}

@@ -133,6 +133,33 @@ fn a_leader_that_runs_ever_later_is_not_deposed() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Its followers allow it 3 s by then, which a process that is merely paused still gets (bug 503).
+#[test]
+fn a_leader_that_has_run_late_is_replaced_within_a_second_of_losing_its_host() -> Result<(), Violation> {
+    let power_cut = |machine| Fault::Crash(machine, Crash::PowerCut);
+    for (fault, is_replaced) in
+        [(power_cut as fn(_) -> _, true), (Fault::Isolate, true), (Fault::Pause, false)]
+    {
+        let mut world = World::new(Setup { costs: Some(Costs::on_cores(3)), ..Setup::default() });
+        world.await_groups()?;
+        let leader = world.leader_of(FIRST_GROUP).unwrap();
+        let followers: Vec<_> = world.machines().into_iter().filter(|&machine| machine != leader).collect();
+        // Full disks keep them from being handed the lead meanwhile.
+        followers
+            .iter()
+            .try_for_each(|&follower| world.inject(Fault::Disk(follower, DiskHealth::NearlyFull)))?;
+        let mut load = Load::new(&mut world, 1);
+        load.offer(&mut world, 0, 3 * SECOND)?;
+        for slowdown in [40, 80, 160, 320] {
+            world.inject(Fault::Starve(leader, slowdown))?;
+            load.offer(&mut world, 0, 2 * SECOND)?;
+        }
+        world.inject(fault(leader))?;
+        assert_eq!(load.offer(&mut world, 0, SECOND)?.elections > 0, is_replaced, "{:?}", fault(leader));
+    }
+    Ok(())
+}
+
 /// As when the host of several virtual machines stalls. The leader wakes last, so its followers find nothing from it.
 #[test]
 fn a_pause_of_every_machine_starts_no_election() -> Result<(), Violation> {
@@ -199,6 +226,14 @@ fn crowded_cluster(seed: u64) -> Result<(World, Load), Violation> {
 #[test]
 fn machines_that_run_late_keep_their_leaders() -> Result<(), Violation> {
     let (mut world, mut load) = crowded_cluster(Setup::default().seed)?;
+    // A founder that has lost its first election is handed the lead seconds later, which would count as an election.
+    let is_home =
+        |world: &World, group| world.leader_of(group) == world.roster().members_of(group).first().copied();
+    for _ in 0..10 {
+        if !world.roster().groups.keys().all(|&group| is_home(&world, group)) {
+            load.offer(&mut world, 1000, SECOND)?;
+        }
+    }
     for slowdown in [5, 10, 20, 40, 80] {
         for machine in world.machines() {
             world.inject(Fault::Starve(machine, slowdown))?;

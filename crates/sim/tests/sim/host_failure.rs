@@ -23,13 +23,12 @@ fn a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() {
     sweep(25..33, |seed| demand_service(seed, Onset::Sudden));
 }
 
-/// Only about two of the first hundred seeds fail, so a change could hide the bug from them all. The last eight
-/// bring about what those two meet by chance.
+/// None of the first hundred seeds fails any longer. The others slow the host down first, and of those only a few do.
 #[test]
 #[ignore = "a sweep, which `./test --all` runs"]
 #[should_panic(expected = "these seeds failed")]
 fn known_503_the_survivors_serve_it_with_any_seed() {
-    sweep_for_known_bug(25..133, "requests have failed", |seed| {
+    sweep_for_known_bug(25..165, "requests have failed", |seed| {
         demand_service(seed, if seed < 125 { Onset::Sudden } else { Onset::AfterStalls })
     });
 }

@@ -1,5 +1,6 @@
 //! A build sorts its entries, and sends them in the index's order.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
@@ -115,4 +116,36 @@ fn a_group_that_is_too_large_for_one_sort_is_indexed_in_several_through_crashes(
         world.inject(Fault::Restart(leader))?;
     }
     demand_every_scan(&mut world, client, SCANS)
+}
+
+#[test]
+fn a_build_lands_in_many_groups() -> Result<(), Violation> {
+    const SCANS: u64 = 20_000;
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let limits = Limits { run_bytes: 16 << 10, ..Limits::default() };
+    let mut world = World::new(Setup { machines: 9, settings, limits, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for number in 0..SCANS {
+        let key = scan_key(1 + (number % 20) as u32, number, &parcel(number)).into();
+        world.submit(
+            client,
+            Op::Write { id: None, write: Write::Put { key, value: "scanned".into() } },
+            5 * SECOND,
+        );
+        world.run_for(STEP / 100)?;
+    }
+    world.run_for(3 * SECOND)?;
+    world.ask(world.machines()[0], &AdminRequest::Set(Setting::ParcelIndex(true)))?.expect("it is taken");
+    for group in Vec::from_iter(world.roster().groups.keys().copied().filter(|&group| group >= FIRST_GROUP)) {
+        run_until_left(&mut world, group, 0)?;
+    }
+
+    let mut shares = BTreeMap::<_, usize>::new();
+    for first_byte in 0..=u8::MAX {
+        let leaf = world.node_at(Level::LEAF, &[INDEX_START, &[8, first_byte, 128]].concat())?;
+        *shares.entry(leaf.map(|leaf| leaf.fact.group)).or_default() += 1;
+    }
+    assert!(shares.values().all(|&share| share < 256 / 2), "{shares:?}");
+    demand_every_scan(&mut world, client, 2000)
 }

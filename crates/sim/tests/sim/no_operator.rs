@@ -254,8 +254,8 @@ fn all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery() -> Result 
     Ok(())
 }
 
-/// Drains a machine that is down, and restarts it with a seed that joined meanwhile. The seed tells it of its removal at
-/// once, although every other disk takes two seconds to sync. Returns the drained machine.
+/// Drains a machine that is down, and restarts it with a seed that joined meanwhile. The seed tells it of its removal as
+/// soon as it will, although every other disk takes two seconds to sync. Returns the drained machine.
 fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<MachineId> {
     let drained = shuffled(world, rng)[0];
     world.inject(Fault::Crash(drained, Crash::Kill))?;
@@ -279,11 +279,15 @@ fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<Machi
 
     world.inject(Fault::Restart(drained))?;
     assert!(!world.machine(drained).unwrap().roster().machines.contains_key(&seed));
-    let Some(AdminReply::Roster(roster)) = world.ask(seed, &AdminRequest::Roster)? else {
-        panic!("the seed does not answer")
-    };
-    world.tell_seed_roster(drained, *roster);
-    Ok(drained)
+    let question = world.machine(drained).unwrap().question_for_seeds();
+    for _ in 0..1000 {
+        if let Some(AdminReply::Roster(roster)) = world.ask(seed, &question)? {
+            world.tell_seed_roster(drained, *roster);
+            return Ok(drained);
+        }
+        world.run_for(SECOND / 100)?;
+    }
+    panic!("the seed does not answer")
 }
 
 /// Runs a story in which a machine is drained, and cuts the power as it leaves. The others must then serve by themselves.
@@ -301,7 +305,7 @@ fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) 
     Ok(())
 }
 
-/// A seed is asked as an operator would ask it, so it answers without waiting for its disk.
+/// In format 9 a seed is asked as an operator would ask it, so it answers without waiting for its disk.
 #[test]
 fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed() -> Result {
     cut_power_as_it_leaves(hear_of_removal_from_a_seed)
@@ -313,9 +317,12 @@ fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed_and_restarted() -
     cut_power_as_it_leaves(|world, rng| {
         let drained = hear_of_removal_from_a_seed(world, rng)?;
         world.run_for(SECOND / 10)?;
-        world.inject(Fault::Crash(drained, Crash::Kill))?;
-        world.inject(Fault::Restart(drained))?;
-        assert!(world.machine(drained).unwrap().roster().has_removed_machine(drained));
+        // From format 10 on, it need not wait for a member, and may have left by now.
+        if world.setup().format < Format::V10 || world.machines().contains(&drained) {
+            world.inject(Fault::Crash(drained, Crash::Kill))?;
+            world.inject(Fault::Restart(drained))?;
+            assert!(world.machine(drained).unwrap().roster().has_removed_machine(drained));
+        }
         Ok(drained)
     })
 }

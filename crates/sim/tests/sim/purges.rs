@@ -154,16 +154,17 @@ fn a_purge_leaves_no_copy_through_splits_sealing_moves_snapshots_and_restarts() 
         }
         stage.world.run_for(SECOND)?;
         let entries = stage.secrets.map(|number| index_entry_of(&key(number)).unwrap());
-        let is_in_pages = |world: &World, bytes: &[u8]| world.has_bytes(bytes)[0];
+        // A new entry may be only in the rows of the redo log.
+        let has_entry = |world: &World, entry: &Key| world.has_bytes(entry) != [false; 2];
         assert!(
-            is_in_pages(&stage.world, SECRET.as_bytes())
-                && entries.iter().all(|it| is_in_pages(&stage.world, it))
+            stage.world.has_bytes(SECRET.as_bytes())[0]
+                && entries.iter().all(|it| has_entry(&stage.world, it))
         );
 
         stage.purge(false)?;
         stage.purge(true)?;
         assert_eq!(stage.world.has_bytes(SECRET.as_bytes()), [false; 2]);
-        assert!(!entries.iter().any(|entry| is_in_pages(&stage.world, entry)));
+        assert!(!entries.iter().any(|entry| has_entry(&stage.world, entry)));
 
         // The history judges whatever a snapshot still answers.
         for (snapshot, number) in

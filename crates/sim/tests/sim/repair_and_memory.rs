@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rightlink_census::Forecast;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::roster::{FIRST_GROUP, MachineEntry, Room, Settings, is_roster_group};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings, is_roster_group};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
@@ -25,8 +25,9 @@ fn replace_a_machine(limits: Limits) -> Result<usize, Violation> {
         world.call(client, Op::Write { id: None, write }, SECOND)?;
         world.run_for(SECOND / 20)?;
     }
-    let is_short = |entry: &&MachineEntry| matches!(entry.room, Room::LittleMemory { .. });
-    let short = world.roster().machines.values().filter(is_short).count();
+    let is_short =
+        |&id: &MachineId| world.machine(id).is_some_and(|up| up.status().metadata.percent_used() > 75);
+    let short = world.machines().into_iter().filter(is_short).count();
     let dead = world.roster().members_of(FIRST_GROUP)[0];
     world.inject(Fault::Crash(dead, Crash::Kill))?;
     let is_replaced = |world: &World| {

@@ -260,6 +260,30 @@ fn a_thin_link_or_a_slow_disk_does_not_get_the_leads_back_by_being_idle() -> Res
     stays_on_probation(world, victim, Symptom::SlowDisk)
 }
 
+/// Each of a few scanners waits for its answer, so the link is full and yet its queue is short.
+#[test]
+fn a_thin_link_that_a_few_scanners_fill_loses_its_leads() {
+    sweep(0..4, |seed| {
+        let mut world = World::new(Setup { seed, machines: [3, 9][seed as usize % 2], ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 1000 * SECOND);
+        let victim = world.leader_of(FIRST_GROUP).expect("it serves");
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let write = Write::Put { key: "key".into(), value: vec![7; 1000].into() };
+        world.call(client, Op::Write { id: None, write }, SECOND)?.result.expect("all is well");
+        world.run_for(2 * SECOND)?;
+        world.inject(Fault::ThinLink(victim, Some(1 << 20)))?;
+        let (began, mut under_way) = (world.now(), 0);
+        while world.machine(victim).unwrap().leads_any_group() {
+            assert!(world.now() - began < 10 * SECOND, "it still leads");
+            (under_way..10).for_each(|_| _ = world.submit(client, Op::Get { key: "key".into() }, SECOND));
+            world.run_for(MILLISECOND)?;
+            under_way = 10 - world.take_all_ended().len();
+        }
+        stays_on_probation(world, victim, Symptom::ThinLink)
+    })
+}
+
 #[test]
 fn loss_that_all_machines_share_accuses_nobody() {
     sweep(0..8, |seed| {

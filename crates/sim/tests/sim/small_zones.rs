@@ -64,10 +64,9 @@ fn groups_are_repaired_and_come_to_rest_although_the_smallest_zone_is_short_of_m
     Ok(())
 }
 
-/// Expected to fail (bug 572). It depends on the sizes of the groups, so several layouts are tried.
+/// Bug 572. It depends on the sizes of the groups, so several layouts are tried.
 #[test]
-#[should_panic(expected = "is past its limit on leaves")]
-fn known_572_a_repair_takes_no_machine_past_its_limit_on_leaves() {
+fn a_repair_takes_no_machine_past_its_limit_on_leaves() {
     for seed in 0..8 {
         let (_, everything) = lose_a_zone(seed, Limits::default()).unwrap();
         let most = everything - everything / 16;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_protocol::admin::{AdminRequest, Chore};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
 use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, Level};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BATCH_RATE: u32 = 1000;
@@ -146,6 +146,81 @@ fn edges_in_the_range_of_a_bulk_load_are_placed_once_it_is_over() -> Result<(), 
     load.offer(&mut world, 2 * BATCH_RATE, 2 * SECOND)?;
     assert!(offers(&world).is_some(), "no edge was found");
     world.check_history()
+}
+
+fn handoffs(world: &World) -> u64 {
+    world.machines().into_iter().map(|id| world.machine(id).unwrap().status().counters.handoffs).sum()
+}
+
+/// Returns a cluster whose first group has all the records of 30 depots.
+fn loaded(machines: u32) -> Result<(World, Load), Violation> {
+    let mut world = cluster(machines, None)?;
+    world.hold(Chore::Balance, 4 * SECOND);
+    let mut load = Load::of_depots(&mut world, 4, 30);
+    load.offer(&mut world, 5000, 4 * SECOND)?;
+    Ok((world, load))
+}
+
+#[test]
+fn edges_that_were_placed_after_a_bulk_load_share_a_sudden_load_at_once_and_stay() -> Result<(), Violation> {
+    for (machines, rate, greatest_share) in [(3, 10_000, 0.4), (12, 30_000, 0.3)] {
+        let (mut world, mut load) = loaded(machines)?;
+        let began = world.now();
+        let reply = world.ask(world.machines()[1], &AdminRequest::PlaceEdges(load.as_loaded()))?;
+        assert!(reply == Some(AdminReply::Done) && world.now() - began < SECOND, "{reply:?}");
+        let writes = |world: &World| -> Vec<u64> {
+            world
+                .machines()
+                .into_iter()
+                .map(|id| world.machine(id).unwrap().status().counters.writes)
+                .collect()
+        };
+        let (before, offers_before) = (writes(&world), offers(&world));
+        assert_eq!(load.offer(&mut world, rate, SECOND / 4)?.failed, 0);
+        let growth: Vec<u64> = writes(&world).iter().zip(before).map(|(now, before)| now - before).collect();
+        let most = greatest_share * growth.iter().sum::<u64>() as f64;
+        assert!(growth.iter().all(|&writes| (writes as f64) < most), "{growth:?}");
+        load.offer(&mut world, rate, 4 * SECOND)?;
+        assert_eq!(offers(&world), offers_before, "edges moved under the load on {machines} machines");
+        world.check_history()?;
+    }
+    Ok(())
+}
+
+/// A client that waits for its answer asks other machines too.
+#[test]
+fn every_machine_places_the_edges_of_a_bulk_load_alike() -> Result<(), Violation> {
+    for machines in [3, 6] {
+        let (mut world, load) = loaded(machines)?;
+        let (mut depots, mut layouts) = (load.as_loaded(), Vec::new());
+        depots.truncate(6);
+        depots.iter_mut().for_each(|depot| depot.records = 20_000);
+        for &machine in &world.machines()[..3] {
+            let reply = world.ask(machine, &AdminRequest::PlaceEdges(depots.clone()))?;
+            assert_eq!(reply, Some(AdminReply::Done));
+            let mut homes = Vec::new();
+            for depot in &depots {
+                homes.push(world.node_at(Level::LEAF, &depot.last_key)?.map(|leaf| leaf.fact.group));
+            }
+            layouts.push(homes);
+        }
+        assert!(layouts.iter().all(|homes| *homes == layouts[0]), "{layouts:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_bulk_load_of_older_records_moves_no_edge_that_has_gone_on_since() -> Result<(), Violation> {
+    let (mut world, load) = loaded(3)?;
+    let mut older = load.as_loaded();
+    older.truncate(3);
+    older.iter_mut().for_each(|depot| depot.last_key = [&depot.last_key[..4], &[0; 8]].concat()[..].into());
+    // The planner would move them for their requests.
+    world.hold(Chore::Balance, 3 * SECOND);
+    world.run_for(3 * SECOND)?;
+    assert_eq!(world.ask(world.machines()[1], &AdminRequest::PlaceEdges(older))?, Some(AdminReply::Done));
+    assert_eq!(handoffs(&world), 0);
+    Ok(())
 }
 
 /// The load is three quarters of what the machines can serve, and one group has every key when it begins.

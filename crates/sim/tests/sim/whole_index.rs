@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
-use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings, TableChange};
 use rightlink_protocol::{Format, Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::count_all;
@@ -143,6 +143,16 @@ impl Stage {
         self.begin_move(key, neighbours, to)?;
         self.world.run_for(SECOND)?;
         assert_eq!(self.world.node_at(Level::LEAF, key)?.map(|leaf| leaf.fact.group), Some(to));
+        Ok(())
+    }
+
+    /// Puts eight keys, and gives the leaf in which the index begins to `LEFT`, and the last key's to `MIDDLE`.
+    fn divide(&mut self, keys: &[Bytes]) -> Result {
+        keys.iter().try_for_each(|key| self.put(key))?;
+        self.move_leaves(&keys[7], 0, MIDDLE)?;
+        self.move_leaves(INDEX_START, 0, LEFT)?;
+        // Otherwise the leaves would come together again once they are emptied.
+        self.world.hold(Chore::Moves, HOUR);
         Ok(())
     }
 
@@ -307,11 +317,7 @@ fn a_range_delete_removes_a_record_that_was_put_as_the_index_began() -> Result {
 fn divided() -> Result<(Stage, Bytes)> {
     let mut stage = in_format_9()?;
     let keys: Vec<_> = (0..8).map(|number| Bytes::from([USERS_KEY, &[number]].concat())).collect();
-    keys.iter().try_for_each(|key| stage.put(key))?;
-    stage.move_leaves(&keys[7], 0, MIDDLE)?;
-    stage.move_leaves(INDEX_START, 0, LEFT)?;
-    // Otherwise the emptied leaves would come together again.
-    stage.world.hold(Chore::Moves, HOUR);
+    stage.divide(&keys)?;
     stage.clear_from(USERS_KEY)?;
     Ok((stage, keys[7].clone()))
 }
@@ -320,61 +326,92 @@ fn divided() -> Result<(Stage, Bytes)> {
 #[test]
 fn a_group_that_still_has_the_index_on_hides_no_record_of_another() -> Result {
     for stale in [LEFT, MIDDLE] {
-        let (mut stage, last) = divided()?;
+        let (stage, last) = divided()?;
         let key = if stale == LEFT { last } else { INDEX_START.into() };
-        let records = count_all(&mut stage.world)?;
-        stage.set(Setting::ParcelIndex(true))?;
-        stage.demand_whole_answer()?;
-        let members = stage.members(stale);
-        let (inside, outside) = stage
-            .world
-            .machines()
-            .into_iter()
-            .map(Party::Machine)
-            .partition(|party| members.iter().any(|&it| *party == Party::Machine(it)));
-        stage.world.inject(Fault::Cut(inside, outside))?;
-        stage.set(Setting::ParcelIndex(false))?;
-        stage.put(&key)?;
+        find_key_past(stale, &key, &[Fences::new(b"z", None)], stage)?;
+    }
+    Ok(())
+}
 
-        let whole = Scan::of(&Fences::new(b"z", None));
-        for reverse in [false, true] {
-            let (mut scan, mut rows) = (Scan { reverse, ..whole.clone() }, 0);
+/// The same in format 10, where the records beyond the index are those of tables.
+#[test]
+fn a_group_that_still_has_the_index_on_hides_no_record_of_a_table() -> Result {
+    for (stale, number) in [(LEFT, 7), (MIDDLE, 0)] {
+        let mut stage = Stage::new(Setup::default())?;
+        let create = TableChange::Create { is_timed: false, is_atomic: false, retention: None };
+        stage.set(Setting::Table("loads".into(), create))?;
+        let table = stage.world.roster().tables().named("loads").expect("it was made").id;
+        let keys = Vec::from_iter((0..8).map(|number| Bytes::from(table.key(&[number]))));
+        stage.divide(&keys)?;
+        for key in &keys {
+            stage.call(Op::Write { id: None, write: Write::Delete { key: key.clone() } })?;
+        }
+        find_key_past(stale, &keys[number], &[Fences::new(b"z", None), table.keys()], stage)?;
+    }
+    Ok(())
+}
+
+/// Puts `key` while `stale` has not heard that the index is off. Every kind of walk must then find it.
+/// A reverse scan and a range delete keep to one table, so one is made of each of the `ranges`.
+fn find_key_past(stale: GroupId, key: &[u8], ranges: &[Fences], mut stage: Stage) -> Result {
+    let records = count_all(&mut stage.world)?;
+    stage.set(Setting::ParcelIndex(true))?;
+    stage.demand_whole_answer()?;
+    let members = stage.members(stale);
+    let (inside, outside) = stage
+        .world
+        .machines()
+        .into_iter()
+        .map(Party::Machine)
+        .partition(|party| members.iter().any(|&it| *party == Party::Machine(it)));
+    stage.world.inject(Fault::Cut(inside, outside))?;
+    stage.set(Setting::ParcelIndex(false))?;
+    stage.put(key)?;
+
+    let whole = Scan::of(&Fences::new(b"z", None));
+    for (reverse, ranges) in [(false, &ranges[..1]), (true, ranges)] {
+        let mut rows = 0;
+        for range in ranges {
+            let mut scan = Scan { reverse, ..Scan::of(range) };
             loop {
                 let Outcome::Page(page) = stage.call_any(Op::Scan(scan.clone()))? else { panic!() };
                 rows += page.rows.iter().count();
                 let Some(cursor) = page.cursor else { break };
                 scan.resume(cursor);
             }
-            assert_eq!(rows, 9, "{stale} {reverse}");
         }
-        let (mut next, mut counted) = (Some(whole.from.clone()), 0);
+        assert_eq!(rows, 9, "{stale} {reverse}");
+    }
+    let (mut next, mut counted) = (Some(whole.from.clone()), 0);
+    while let Some(from) = next {
+        let request = Summary { from, to: None, wanted: Wanted::Counts(Grouping::Total) };
+        let Outcome::Summary(page) = stage.call_any(Op::Summary(request.into()))? else { panic!() };
+        (counted, next) = (counted + page.counts.iter().map(|it| it.1).sum::<u64>(), page.end);
+    }
+    let (mut next, mut fed) = (Some(whole.from.clone()), 0);
+    while let Some(from) = next {
+        let request = Changes {
+            scan: Scan { from, ..whole.clone() },
+            since: Revision::NONE,
+            steps: Vec::new(),
+            cluster: None,
+        };
+        let Outcome::Changes(page) = stage.call_any(Op::Changes(request.into()))? else { panic!() };
+        (fed, next) = (fed + page.entries().count(), page.end);
+    }
+    assert_eq!((counted, fed), (9, 9));
+    for range in ranges {
+        let Scan { from, to, .. } = Scan::of(range);
+        let mut next = Some(from);
         while let Some(from) = next {
-            let request = Summary { from, to: None, wanted: Wanted::Counts(Grouping::Total) };
-            let Outcome::Summary(page) = stage.call_any(Op::Summary(request.into()))? else { panic!() };
-            (counted, next) = (counted + page.counts.iter().map(|it| it.1).sum::<u64>(), page.end);
-        }
-        let (mut next, mut fed) = (Some(whole.from.clone()), 0);
-        while let Some(from) = next {
-            let request = Changes {
-                scan: Scan { from, ..whole.clone() },
-                since: Revision::NONE,
-                steps: Vec::new(),
-                cluster: None,
-            };
-            let Outcome::Changes(page) = stage.call_any(Op::Changes(request.into()))? else { panic!() };
-            (fed, next) = (fed + page.entries().count(), page.end);
-        }
-        assert_eq!((counted, fed), (9, 9));
-        let mut next = Some(whole.from);
-        while let Some(from) = next {
-            let op = Op::Write { id: None, write: Write::Clear { from, to: None } };
+            let op = Op::Write { id: None, write: Write::Clear { from, to: to.clone() } };
             let Outcome::Cleared { cursor } = stage.call_any(op)? else { panic!() };
             next = cursor;
         }
-        stage.world.heal();
-        stage.world.run_for(3 * SECOND)?;
-        assert_eq!(count_all(&mut stage.world)?, records - 8);
     }
+    stage.world.heal();
+    stage.world.run_for(3 * SECOND)?;
+    assert_eq!(count_all(&mut stage.world)?, records - 8);
     Ok(())
 }
 

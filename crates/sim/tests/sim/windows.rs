@@ -6,7 +6,8 @@ use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, Costs, Crash, Fault, Setup, World};
+use rightlink_wire::{Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// About the most that the group of [`slow_group`] serves in a second.
@@ -62,4 +63,41 @@ fn a_leaders_failure_under_load_fails_nothing_and_stalls_for_under_a_second() ->
         }
     }
     Ok(())
+}
+
+/// The flood keeps no window, and follows the leader when that is killed (bug 383).
+#[test]
+fn a_client_within_its_share_is_served_promptly_beside_a_flood_of_ten_times_the_peak() -> Result<(), Violation>
+{
+    let mut world = slow_group()?;
+    let light = world.add_client(ClientKind::Smart(world.machines()));
+    let mut keys = (0..).map(|number| format!("{number:05}").into());
+    let mut put =
+        || Op::Write { id: None, write: Write::Put { key: keys.next().unwrap(), value: "v".into() } };
+    for _ in 0..2 {
+        world.call(light, put(), 5 * SECOND)?.result.expect("there is no flood yet");
+        let leader = world.leader_of(FIRST_GROUP).expect("it has just served");
+        let flood = world.add_flooder(leader);
+        world.run_for(SECOND / 10)?;
+        for _ in 0..200 {
+            (0..PEAK / 10).for_each(|_| _ = world.submit(flood, Op::Get { key: "flood".into() }, 5 * SECOND));
+            (0..5).for_each(|_| _ = world.submit(light, put(), 5 * SECOND));
+            world.run_for(SECOND / 100)?;
+        }
+        world.run_for(SECOND / 10)?;
+        let (puts, lookups): (Vec<_>, Vec<_>) =
+            world.take_all_ended().into_iter().partition(|end| matches!(end.op, Op::Write { .. }));
+        let slowest = puts.iter().map(|end| end.took).max();
+        assert!(puts.len() == 1000 && puts.iter().all(|end| end.result.is_ok()), "{} ended", puts.len());
+        assert!(slowest < Some(SECOND / 10), "{slowest:?}");
+        let (served, refused): (Vec<_>, Vec<_>) = lookups.iter().partition(|end| end.result.is_ok());
+        assert!(!refused.is_empty() && refused.iter().all(|end| end.took < SECOND / 10));
+        assert!(served.len() > puts.len(), "the flood gets the rest of the time, but had {}", served.len());
+        world.inject(Fault::Crash(leader, Crash::Kill))?;
+        world.run_for(SECOND)?;
+        world.inject(Fault::Restart(leader))?;
+        world.run_for(5 * SECOND)?;
+        world.take_all_ended();
+    }
+    world.check_history()
 }

@@ -4,6 +4,7 @@
 //! as the length that it shares with the key before it, and the rest. Numbers are LEB128 varints.
 
 use std::num::Wrapping;
+use std::sync::Arc;
 
 use crate::fact_map::digest_of;
 use crate::{Fact, Fences, GroupId, High, Key, Level, Link, Point, Version, shared_len};
@@ -19,7 +20,8 @@ const UNKNOWN: Link = Link { version: Version(0), group: GroupId(0) };
 #[derive(Clone, Debug)]
 pub struct Block {
     pub high: High,
-    packed: Box<[u8]>,
+    /// Clones of the map share these bytes.
+    packed: Arc<[u8]>,
     /// The digest and the number of its known runs.
     pub digest: Wrapping<u64>,
     pub runs: u8,

@@ -79,6 +79,12 @@ impl RunMap {
         runs.filter_map(|run| run.clip(fences))
     }
 
+    /// The known runs from the start of the block that covers `point`, which is at most 64 before it.
+    pub fn around(&self, point: Point<'_>) -> impl Iterator<Item = Fact> {
+        let onward = Fences::new(self.block_at(point).0, None);
+        self.overlapping(&onward).flat_map(|(low, block)| block.unpack(low).into_runs(self.level))
+    }
+
     /// Cuts the keys from `low` on into ranges of `blocks` blocks each, which is at most 64 times as many runs.
     pub fn pages(&self, low: &Key, blocks: usize) -> impl Iterator<Item = Fences> {
         let mut highs = self.overlapping(&Fences::new(low, None)).map(|(_, block)| &block.high);

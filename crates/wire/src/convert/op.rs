@@ -4,18 +4,26 @@ use rightlink_tree::Rows;
 
 use super::response::{fact_from_proto, fact_to_proto, failure_from_proto, failure_to_proto};
 use super::{snapshot, summary, sweep};
+use crate::proto::mirror::Change as ProtoChange;
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Condition, Conditional, Fill, Op, Outcome, Page, Revision, Scan, WireError, Write, WriteId, proto,
+    Condition, Conditional, Fill, Filtered, Mirror, MirrorChange, Op, Outcome, Page, Revision, Scan, Turn,
+    WireError, Write, WriteId, proto,
 };
 
 pub(super) fn op_to_proto(op: Op) -> ProtoOp {
     match op {
         Op::Get { key } | Op::Lookup { key } => ProtoOp::Get(key),
-        Op::Scan(Scan { from, to, reverse, max_rows, max_bytes }) => {
-            ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes })
+        Op::Scan(scan) => ProtoOp::Scan(scan_to_proto(scan)),
+        Op::Filtered(read) => {
+            let Filtered { scan, tests, wants_only_keys } = *read;
+            ProtoOp::Filtered(Box::new(proto::Filtered {
+                scan: Some(scan_to_proto(scan)),
+                tests,
+                wants_only_keys,
+            }))
         }
         Op::Write { write: Write::Put { key, value }, .. } => ProtoOp::Put(proto::Put { key, value }),
         Op::Write { write: Write::Delete { key }, .. } => ProtoOp::Delete(key),
@@ -26,6 +34,13 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
         Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
         Op::Write { write: Write::Fill(fill), .. } => ProtoOp::Fill(fill.rows().packed().clone()),
         Op::Write { write: Write::Atomic(atomic), .. } => ProtoOp::Atomic((*atomic).into()),
+        Op::Write { write: Write::Mirror(mirror), .. } => {
+            let change = Some(match mirror.change {
+                MirrorChange::Steps(steps) => ProtoChange::Steps(steps.into()),
+                MirrorChange::Clear { from, to } => ProtoChange::Clear(proto::Range { from, to }),
+            });
+            ProtoOp::Mirror(proto::Mirror { turn: mirror.turn.0, change })
+        }
         Op::Write { write: Write::Conditional(write), id } => {
             let condition = Some(match write.condition {
                 None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
@@ -66,8 +81,14 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
             conditional(key, value, Some(condition))
         }
         ProtoOp::Get(key) => Op::Get { key },
-        ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes }) => {
-            Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
+        ProtoOp::Scan(scan) => Op::Scan(scan_from_proto(scan)),
+        ProtoOp::Filtered(read) => {
+            let proto::Filtered { scan, tests, wants_only_keys } = *read;
+            Op::Filtered(Box::new(Filtered {
+                scan: scan_from_proto(scan.unwrap_or_default()),
+                tests,
+                wants_only_keys,
+            }))
         }
         ProtoOp::Put(proto::Put { key, value }) => Op::Write { id, write: Write::Put { key, value } },
         ProtoOp::Delete(key) => Op::Write { id, write: Write::Delete { key } },
@@ -77,6 +98,13 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         }
         ProtoOp::Fill(rows) => Op::Write { id, write: Write::Fill(Fill::new(rows.try_into().ok()?)) },
         ProtoOp::Atomic(steps) => Op::Write { id, write: Write::Atomic(Box::new(steps.try_into().ok()?)) },
+        ProtoOp::Mirror(proto::Mirror { turn, change }) => {
+            let change = match change? {
+                ProtoChange::Steps(steps) => MirrorChange::Steps(steps.try_into().ok()?),
+                ProtoChange::Clear(proto::Range { from, to }) => MirrorChange::Clear { from, to },
+            };
+            Op::Write { id, write: Write::Mirror(Box::new(Mirror { turn: Turn(turn), change })) }
+        }
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),
@@ -88,6 +116,14 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
     })
+}
+
+fn scan_to_proto(Scan { from, to, reverse, max_rows, max_bytes }: Scan) -> proto::Scan {
+    proto::Scan { from, to, reverse, max_rows, max_bytes }
+}
+
+fn scan_from_proto(proto::Scan { from, to, reverse, max_rows, max_bytes }: proto::Scan) -> Scan {
+    Scan { from, to, reverse, max_rows, max_bytes }
 }
 
 pub(super) fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {

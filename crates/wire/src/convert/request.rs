@@ -42,6 +42,7 @@ impl Request {
                 id: self.id,
                 group,
                 any_replica: self.any_replica,
+                wants_neighbours: self.wants_neighbours,
                 caller: number.map_or(0, |number| number.get().into()),
                 proxies: via.proxies.iter().map(|proxy| u32::from_le_bytes(proxy.0)).collect(),
                 is_confined: via.is_confined,
@@ -56,6 +57,7 @@ impl Request {
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
                 checked_before: self.seen.checked_before,
+                generation: self.seen.generation.into(),
                 table: if let Scope::Table(name) = &self.scope { name.to_string() } else { String::new() },
                 is_for_all_tables: self.scope == Scope::Tree,
                 op,
@@ -73,7 +75,7 @@ impl Request {
 
     /// Like [`Request::decode`], but the request shares no memory with the payload. For a small one that is also faster,
     /// since no references have to be counted.
-    #[inline]
+    #[inline(always)]
     pub fn decode_copy(payload: &[u8]) -> Result<Request, WireError> {
         match shortcut::read_request(payload, Bytes::copy_from_slice) {
             Some(request) => Ok(request),
@@ -87,6 +89,7 @@ impl Request {
             id,
             group,
             any_replica,
+            wants_neighbours,
             caller,
             proxies,
             is_confined,
@@ -101,6 +104,7 @@ impl Request {
             receipts,
             recovery,
             checked_before,
+            generation,
             table,
             is_for_all_tables,
             op,
@@ -115,6 +119,7 @@ impl Request {
             .filter(|caller| *caller != Caller::default());
         let mut seen = receipt::seen_from_proto(recovery, &receipts);
         seen.checked_before = checked_before;
+        seen.generation = generation.try_into().unwrap_or(u16::MAX);
         let validity = Validity {
             not_after: not_after.map(Stamp),
             run: Run(run),
@@ -130,6 +135,7 @@ impl Request {
             id,
             group: group.map(GroupId),
             any_replica,
+            wants_neighbours,
             caller,
             time_left,
             validity,

@@ -11,9 +11,17 @@ use crate::{Failure, FailureKind, Reason, Response, Route, Run, Stamp, WireError
 impl Response {
     /// Takes the response, since sharing its bytes would cost more than copying them.
     #[inline]
-    pub fn encode_frame(self, out: &mut Vec<u8>) {
-        if !shortcut::write_response(&self, out) {
-            self.encode_generally(out);
+    pub fn encode_frame(mut self, out: &mut Vec<u8>) {
+        self.encode_in_place(out)
+    }
+
+    /// Does as [`Response::encode_frame`] without moving a usual response. What is left of it is of no use.
+    pub fn encode_in_place(&mut self, out: &mut Vec<u8>) {
+        if shortcut::write_response(self, out) {
+            // Its rows are freed now, or a batch of large replies would be in memory twice.
+            self.outcome = crate::Outcome::Pong;
+        } else {
+            std::mem::replace(self, Response::progress()).encode_generally(out);
         }
     }
 
@@ -137,6 +145,7 @@ fn reason_to_proto(reason: Reason) -> ProtoReason {
         Reason::SnapshotTooOld => ProtoReason::SnapshotTooOld,
         Reason::SnapshotGap => ProtoReason::SnapshotGap,
         Reason::NoSuchTable => ProtoReason::NoSuchTable,
+        Reason::NotPrimary => ProtoReason::NotPrimary,
         Reason::EntriesUnread => ProtoReason::EntriesUnread,
         Reason::Overtaken => ProtoReason::Overtaken,
     }
@@ -160,23 +169,33 @@ fn reason_from_proto(failure: &proto::Failure) -> Reason {
         ProtoReason::SnapshotTooOld => Reason::SnapshotTooOld,
         ProtoReason::SnapshotGap => Reason::SnapshotGap,
         ProtoReason::NoSuchTable => Reason::NoSuchTable,
+        ProtoReason::NotPrimary => Reason::NotPrimary,
         ProtoReason::EntriesUnread => Reason::EntriesUnread,
         ProtoReason::Overtaken => Reason::Overtaken,
     }
 }
 
 fn route_to_proto(route: &Route) -> proto::Route {
+    let neighbour = |(fences, group): &(Fences, GroupId)| proto::Route {
+        range: Some(fences_to_proto(fences)),
+        group: group.0,
+        ..proto::Route::default()
+    };
     proto::Route {
         range: Some(fences_to_proto(&route.fences)),
         group: route.group.0,
         leader: route.leader.to_string(),
         replicas: route.replicas.iter().map(ToString::to_string).collect(),
+        neighbours: route.neighbours.iter().map(neighbour).collect(),
     }
 }
 
 fn route_from_proto(route: proto::Route) -> Result<Route, WireError> {
+    let fences = |range| required(range, "a route's range").map(fences_from_proto);
+    let neighbour = |route: proto::Route| Ok((fences(route.range)?, GroupId(route.group)));
     Ok(Route {
-        fences: fences_from_proto(required(route.range, "a route's range")?),
+        fences: fences(route.range)?,
+        neighbours: route.neighbours.into_iter().map(neighbour).collect::<Result<_, WireError>>()?,
         group: GroupId(route.group),
         leader: route.leader.into(),
         replicas: route.replicas.into_iter().map(Into::into).collect(),

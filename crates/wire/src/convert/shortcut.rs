@@ -24,18 +24,19 @@ const PUT: u64 = bytes_key(6);
 const ANY_REPLICA: u64 = number_key(11);
 const TIME_LEFT: u64 = number_key(12);
 const CALLER: u64 = number_key(14);
+const RECEIPT: u64 = bytes_key(24);
 const RECOVERY: u64 = number_key(25);
 const NOT_AFTER: u64 = number_key(40);
 const RUN: u64 = fixed_key(42);
 const IS_FIRST_ATTEMPT: u64 = number_key(43);
 const TABLE: u64 = bytes_key(80);
+const GENERATION: u64 = number_key(85);
 
 const STAMP: u64 = number_key(2);
 const WRITTEN: u64 = bytes_key(6);
 const VALUE: u64 = bytes_key(8);
 const PAGE: u64 = bytes_key(9);
 const OFFLOAD_PERCENT: u64 = number_key(14);
-const RECEIPT: u64 = bytes_key(24);
 const QUEUE_MILLIS: u64 = number_key(39);
 
 /// Decodes a request. `keep` makes each key or value outlast the payload.
@@ -50,6 +51,13 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
     let any_replica = fields.number_or_zero(ANY_REPLICA)? != 0;
     let time_left = fields.optional(TIME_LEFT, Reader::small::<u32>)?.filter(|&millis| millis > 0);
     let caller = fields.optional(CALLER, Reader::small)?.and_then(CallerNumber::new);
+    let mut receipts = Vec::new();
+    while let Some(receipt) = fields.optional(RECEIPT, |fields| read_receipt(fields.bytes()?))? {
+        if receipts.len() == Seen::MAX_RECEIPTS {
+            return None;
+        }
+        receipts.push(receipt);
+    }
     let recovery = fields.optional(RECOVERY, Reader::small)?.unwrap_or(0);
     let not_after = fields.optional(NOT_AFTER, Reader::number)?.map(Stamp);
     let run = Run(fields.optional(RUN, Reader::fixed)?.unwrap_or(0));
@@ -58,6 +66,8 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         [] => Scope::Default,
         name => Scope::Table(str::from_utf8(name).ok()?.to_owned().into()),
     };
+    let mut seen = Seen::new(recovery, receipts);
+    seen.generation = fields.optional(GENERATION, Reader::small)?.unwrap_or(0);
     fields.end()?;
 
     let mut fields = Reader::new(body);
@@ -83,6 +93,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         id,
         group,
         any_replica,
+        wants_neighbours: false,
         caller: (caller.is_some() || is_first_attempt || nonce != Nonce::NONE).then_some(Caller {
             number: caller,
             via: Via::DIRECT,
@@ -90,7 +101,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
             nonce,
         }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
-        seen: Seen::new(recovery, Vec::new()),
+        seen,
         validity: Validity { not_after, run, ticket: None, attribution: None },
         scope,
         op,
@@ -115,6 +126,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         id,
         group,
         any_replica,
+        wants_neighbours: false,
         caller,
         time_left: _,
         seen,
@@ -126,7 +138,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         return false;
     };
     let Caller { number: caller, via, is_first_attempt, nonce } = caller.unwrap_or_default();
-    if !seen.receipts().is_empty() || seen.checked_before != 0 || via != Via::DIRECT {
+    if seen.checked_before != 0 || via != Via::DIRECT {
         return false;
     }
     frame::write(out, |out| {
@@ -160,6 +172,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         fields.unless_zero(ANY_REPLICA, (*any_replica).into());
         fields.unless_zero(TIME_LEFT, request.time_left_ms().into());
         caller.iter().for_each(|number| fields.number(CALLER, number.get().into()));
+        seen.receipts().iter().for_each(|receipt| write_receipt(receipt, &mut fields));
         fields.unless_zero(RECOVERY, seen.recovery.into());
         not_after.iter().for_each(|stamp| fields.number(NOT_AFTER, stamp.0));
         fields.fixed_unless_zero(RUN, run.0);
@@ -167,6 +180,7 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         if let Scope::Table(name) = scope {
             fields.unless_empty(TABLE, name.as_bytes());
         }
+        fields.unless_zero(GENERATION, seen.generation.into());
     });
     true
 }
@@ -208,6 +222,16 @@ fn read_receipt(message: &[u8]) -> Option<Receipt> {
     fields.end().map(|()| Receipt { group, index, hash, recovery })
 }
 
+#[inline(always)]
+fn write_receipt(&Receipt { group, index, hash, recovery }: &Receipt, fields: &mut Writer<'_>) {
+    fields.message(RECEIPT, |fields| {
+        fields.unless_zero(number_key(1), group.0.into());
+        fields.unless_zero(number_key(2), index);
+        fields.fixed_unless_zero(fixed_key(3), hash);
+        fields.unless_zero(number_key(4), recovery.into());
+    });
+}
+
 /// Appends the response's frame, and returns whether it has. A new field of [`Response`] that is seldom set needs only its
 /// default value in the pattern here.
 #[inline(always)]
@@ -243,14 +267,7 @@ pub fn write_response(response: &Response, out: &mut Vec<u8>) -> bool {
             _ => fields.number(WRITTEN, 0),
         }
         fields.unless_zero(OFFLOAD_PERCENT, (*offload_percent).into());
-        if let Some(Receipt { group, index, hash, recovery }) = *receipt {
-            fields.message(RECEIPT, |fields| {
-                fields.unless_zero(number_key(1), group.0.into());
-                fields.unless_zero(number_key(2), index);
-                fields.fixed_unless_zero(fixed_key(3), hash);
-                fields.unless_zero(number_key(4), recovery.into());
-            });
-        }
+        receipt.iter().for_each(|receipt| write_receipt(receipt, &mut fields));
         fields.unless_zero(QUEUE_MILLIS, (*queue_millis).into());
         fields.fixed_unless_zero(RUN, run.0);
     });
@@ -276,6 +293,15 @@ mod tests {
         (any::<u64>(), 0..80u32).prop_map(|(bits, shift)| bits.checked_shr(shift).unwrap_or(0))
     }
 
+    fn receipt() -> impl Strategy<Value = Receipt> {
+        [number(), number(), number(), number()].prop_map(|[group, index, hash, recovery]| Receipt {
+            group: GroupId(group as u32),
+            index,
+            hash,
+            recovery: recovery as u16,
+        })
+    }
+
     fn usual_request() -> impl Strategy<Value = Request> {
         let id =
             [number(), number(), number(), number()].prop_map(|[session, number, stamp, settled_below]| {
@@ -292,33 +318,42 @@ mod tests {
             ),
         ];
         let optional = || option::of(number());
-        (number(), [optional(), optional(), optional()], any::<bool>(), [number(), number()], op).prop_map(
-            |(id, [group, millis, not_after], any_replica, [recovery, caller], op)| Request {
-                id,
-                group: group.map(|group| GroupId(group as u32)),
-                any_replica,
-                caller: CallerNumber::new(caller as u16).map(|number| Caller {
-                    nonce: if matches!(op, Op::Write { id: Some(_), .. }) {
-                        recovery.into()
-                    } else {
-                        Nonce::NONE
-                    },
-                    number: Some(number),
-                    via: Via::DIRECT,
-                    is_first_attempt: any_replica,
-                }),
-                time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
-                seen: Seen::new(recovery as u16, Vec::new()),
-                validity: Validity {
-                    not_after: not_after.map(Stamp),
-                    run: Run(recovery),
-                    ticket: None,
-                    attribution: None,
-                },
-                scope: if id % 2 == 0 { Scope::Default } else { Scope::Table(id.to_string().into()) },
-                op,
-            },
+        (
+            number(),
+            [optional(), optional(), optional()],
+            any::<bool>(),
+            [number(), number()],
+            vec(receipt(), 0..3),
+            op,
         )
+            .prop_map(
+                |(id, [group, millis, not_after], any_replica, [recovery, caller], receipts, op)| Request {
+                    id,
+                    group: group.map(|group| GroupId(group as u32)),
+                    any_replica,
+                    wants_neighbours: false,
+                    caller: CallerNumber::new(caller as u16).map(|number| Caller {
+                        nonce: if matches!(op, Op::Write { id: Some(_), .. }) {
+                            recovery.into()
+                        } else {
+                            Nonce::NONE
+                        },
+                        number: Some(number),
+                        via: Via::DIRECT,
+                        is_first_attempt: any_replica,
+                    }),
+                    time_left: millis.map(|millis| Duration::from_millis(1 + millis % (1 << 31))),
+                    seen: Seen::new(recovery as u16, receipts),
+                    validity: Validity {
+                        not_after: not_after.map(Stamp),
+                        run: Run(recovery),
+                        ticket: None,
+                        attribution: None,
+                    },
+                    scope: if id % 2 == 0 { Scope::Default } else { Scope::Table(id.to_string().into()) },
+                    op,
+                },
+            )
     }
 
     fn usual_response() -> impl Strategy<Value = Response> {
@@ -334,10 +369,7 @@ mod tests {
             Outcome::Page(Page { rows, cursor })
         });
         let outcome = prop_oneof![Just(Outcome::Written), option::of(bytes()).prop_map(Outcome::Value), page];
-        let receipt = [number(), number(), number(), number()].prop_map(|[group, index, hash, recovery]| {
-            Receipt { group: GroupId(group as u32), index, hash, recovery: recovery as u16 }
-        });
-        (number(), option::of(number()), 0..=100u8, number(), option::of(receipt), outcome).prop_map(
+        (number(), option::of(number()), 0..=100u8, number(), option::of(receipt()), outcome).prop_map(
             |(id, stamp, offload_percent, millis, receipt, outcome)| Response {
                 stamp: stamp.map(Stamp),
                 run: Run(millis),

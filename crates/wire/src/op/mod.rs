@@ -11,8 +11,10 @@ mod conditional;
 mod declaration;
 mod delete;
 mod fill;
+mod filtered;
 mod locate;
 mod lookup;
+mod mirror;
 mod parcels;
 mod ping;
 mod put;
@@ -24,7 +26,7 @@ mod sweep;
 mod tables;
 
 use bytes::Bytes;
-use rightlink_tree::{Fact, Revision};
+use rightlink_tree::{Fact, Revision, prefetch_bytes};
 use serde::{Deserialize, Serialize};
 
 pub use self::atomic::*;
@@ -32,6 +34,8 @@ pub use self::changes::*;
 pub use self::conditional::*;
 pub use self::declaration::*;
 pub use self::fill::*;
+pub use self::filtered::*;
+pub use self::mirror::*;
 pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::snapshot::*;
@@ -72,6 +76,7 @@ pub enum Op {
     Snapshots(Box<Snapshots>),
     AtSnapshot(Box<AtSnapshot>),
     Sweep(Box<Sweep>),
+    Filtered(Box<Filtered>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +106,7 @@ pub enum Write {
     /// It is how a bulk load is made.
     Fill(Fill),
     Atomic(Box<Atomic>),
+    Mirror(Box<Mirror>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +163,7 @@ impl Op {
             Op::Snapshots(request) => request.declaration(),
             Op::AtSnapshot(read) => read.declaration(),
             Op::Sweep(sweep) => sweep.declaration(),
+            Op::Filtered(read) => read.declaration(),
         }
     }
 
@@ -171,6 +178,7 @@ impl Op {
             | Op::Locate { .. }
             | Op::Admin(_)
             | Op::Ping => keys.validate(None),
+            Op::Write { write: Write::Mirror(mirror), .. } => mirror.validate(),
             Op::Write { write, .. } => keys.validate(write.value()),
             Op::Changes(changes) => keys.validate(None).and_then(|()| changes.validate()),
             Op::Summary(summary) => summary.validate().and_then(|()| keys.validate(None)),
@@ -178,6 +186,19 @@ impl Op {
             Op::Snapshots(request) => keys.validate(None).and_then(|()| request.validate()),
             Op::AtSnapshot(read) => read.validate(),
             Op::Sweep(sweep) => sweep.validate(),
+            Op::Filtered(read) => keys.validate(None).and_then(|()| read.validate()),
+        }
+    }
+
+    /// Returns its scan, if it is a plain or a filtered one.
+    #[inline]
+    pub fn scan(&self) -> Option<&Scan> {
+        if let Op::Filtered(read) = self {
+            Some(&read.scan)
+        } else if let Op::Scan(scan) = self {
+            Some(scan)
+        } else {
+            None
         }
     }
 
@@ -187,6 +208,7 @@ impl Op {
         match self {
             Op::Scan(scan) => Some(&mut scan.max_bytes),
             Op::Changes(changes) => Some(&mut changes.scan.max_bytes),
+            Op::Filtered(read) => Some(&mut read.scan.max_bytes),
             Op::Where(request) => Some(&mut request.max_bytes),
             Op::AtSnapshot(read) => read.op.max_bytes_mut(),
             Op::Sweep(sweep) => sweep.read.max_bytes_mut(),
@@ -205,8 +227,8 @@ impl Op {
     #[inline]
     pub fn outcome_if_empty(&self) -> Option<Outcome> {
         self.declaration().keys.is_empty_range().then(|| match self {
-            Op::Scan(_) => Outcome::Page(Page::default()),
-            Op::AtSnapshot(read) if matches!(read.op, Op::Scan(_)) => Outcome::Page(Page::default()),
+            Op::Scan(_) | Op::Filtered(_) => Outcome::Page(Page::default()),
+            Op::AtSnapshot(read) if read.op.scan().is_some() => Outcome::Page(Page::default()),
             Op::Write { write: Write::Clear { .. }, .. } => Outcome::Cleared { cursor: None },
             Op::Get { .. }
             | Op::Lookup { .. }
@@ -239,6 +261,7 @@ impl Write {
             Write::Conditional(write) => write.declaration(),
             Write::Fill(fill) => fill.declaration(),
             Write::Atomic(atomic) => atomic.declaration(),
+            Write::Mirror(mirror) => mirror.declaration(),
         }
     }
 
@@ -251,6 +274,7 @@ impl Write {
             Write::Conditional(write) => &write.key,
             Write::Fill(fill) => fill.first_key(),
             Write::Atomic(atomic) => atomic.first_key(),
+            Write::Mirror(mirror) => mirror.first_key(),
         }
     }
 
@@ -263,6 +287,7 @@ impl Write {
             Write::Conditional(write) => write.value.as_ref(),
             Write::Fill(fill) => Some(fill.rows().packed()),
             Write::Atomic(atomic) => Some(atomic.packed()),
+            Write::Mirror(mirror) => mirror.steps().map(Atomic::packed),
         }
     }
 
@@ -274,7 +299,7 @@ impl Write {
             Write::Conditional(write) => write.condition,
             Write::Put { .. } | Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
             // Its steps have their own.
-            Write::Atomic(_) => None,
+            Write::Atomic(_) | Write::Mirror(_) => None,
         }
     }
 
@@ -292,6 +317,7 @@ impl Write {
                 (Some(Step { key: &self.key()[..], action, condition: self.condition() }), &[][..])
             }
             Write::Atomic(atomic) => (None, &atomic.packed()[..]),
+            Write::Mirror(mirror) => (None, mirror.steps().map_or(&[][..], |steps| steps.packed())),
             Write::Clear { .. } | Write::Reserve { .. } | Write::Fill(_) => (None, &[][..]),
         };
         one.into_iter().chain(Step::all_in(packed))
@@ -308,7 +334,8 @@ impl Write {
             | Write::Delete { .. }
             | Write::Clear { .. }
             | Write::Reserve { .. }
-            | Write::Fill(_) => false,
+            | Write::Fill(_)
+            | Write::Mirror(_) => false,
         }
     }
 }
@@ -363,6 +390,16 @@ impl Outcome {
             | Outcome::Unmet(_)
             | Outcome::Revised(_)
             | Outcome::Snapshots(_) => false,
+        }
+    }
+
+    /// Begins to fetch its records into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Outcome::Page(page) = self {
+            page.rows.prefetch()
+        } else if let Outcome::Value(Some(value)) | Outcome::Found { value, .. } = self {
+            prefetch_bytes(value)
         }
     }
 

@@ -118,9 +118,25 @@ impl Snapshots {
 }
 
 impl AtSnapshot {
-    /// Says whether the operation can be made at a snapshot.
+    /// Says whether the operation can be made at a snapshot. A standby reads only those at its consistent point.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn takes(op: &Op) -> bool {
-        matches!(op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Summary(_) | Op::Changes(_))
+        match op {
+            Op::Get { .. }
+            | Op::Lookup { .. }
+            | Op::Scan(_)
+            | Op::Filtered(_)
+            | Op::Summary(_)
+            | Op::Changes(_) => true,
+            Op::Write { .. }
+            | Op::Locate { .. }
+            | Op::Admin(_)
+            | Op::Ping
+            | Op::Where(_)
+            | Op::Snapshots(_)
+            | Op::AtSnapshot(_)
+            | Op::Sweep(_) => false,
+        }
     }
 
     /// A follower may have dropped history that its leader has, so it is not asked.
@@ -167,6 +183,11 @@ impl<'a> Difference<'a> {
         let now = Record::unpack(&bytes[then.packed_len()..])?;
         Some(Difference { then: then.value, now: now.value.map(|value| (value, now.public_revision())) })
     }
+}
+
+impl SnapshotId {
+    /// No snapshot has this id. It stands for the one at which a standby's clients read just now.
+    pub const STANDBYS_POINT: SnapshotId = SnapshotId(0);
 }
 
 impl fmt::Display for SnapshotId {

@@ -49,8 +49,11 @@ impl<'a> Keys<'a> {
     #[inline(always)]
     pub fn end_by(self, end: &[u8]) -> bool {
         match self {
-            Keys::One(key) | Keys::Near(key) => key[..] < *end,
-            Keys::Range { to, .. } | Keys::Within { to, .. } => to.is_some_and(|to| to[..] <= *end),
+            // The first byte nearly always decides, and saves a call.
+            Keys::One(key) | Keys::Near(key) => key.first() < end.first() || key[..] < *end,
+            Keys::Range { to, .. } | Keys::Within { to, .. } => {
+                to.is_some_and(|to| to.first() < end.first() || to[..] <= *end)
+            }
             _ => self.span().is_some_and(|span| span.high <= High::Key(end.into())),
         }
     }
@@ -64,6 +67,7 @@ impl Op {
         match self {
             Op::Get { key } | Op::Lookup { key } | Op::Locate { key } => enter(key),
             Op::Scan(scan) => enter(&mut scan.from),
+            Op::Filtered(read) => enter(&mut read.scan.from),
             Op::AtSnapshot(read) => return read.op.enter(table),
             Op::Sweep(sweep) => return sweep.read.enter(table),
             Op::Snapshots(request) => enter(&mut request.from),
@@ -80,6 +84,8 @@ impl Op {
                 | Write::Clear { from: key, .. } => enter(key),
                 Write::Conditional(write) => enter(&mut write.key),
                 Write::Atomic(atomic) => atomic.enter(table),
+                // It has the keys of the tree.
+                Write::Mirror(_) => {}
                 Write::Fill(fill) => *fill = Fill::new(rows_with(fill.rows(), 0, &table.prefix())),
             },
             Op::Admin(_) | Op::Ping | Op::Where(_) => {}
@@ -108,6 +114,7 @@ impl Op {
     fn end_mut(&mut self) -> Option<&mut Option<Bytes>> {
         match self {
             Op::Scan(scan) => Some(&mut scan.to),
+            Op::Filtered(read) => Some(&mut read.scan.to),
             Op::AtSnapshot(read) => read.op.end_mut(),
             Op::Sweep(sweep) => sweep.read.end_mut(),
             Op::Snapshots(request) => Some(&mut request.to),

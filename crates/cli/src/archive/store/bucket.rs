@@ -58,6 +58,10 @@ impl Bucket {
         }
         let retry = RetryConfig { max_retries: 1000, retry_timeout: PATIENCE, ..RetryConfig::default() };
         let settings = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        // A bucket with Object Lock refuses an upload that has no checksum.
+        let checksum =
+            settings.get_config_value(&AmazonS3ConfigKey::Checksum).unwrap_or_else(|| "sha256".into());
+        let settings = settings.with_config(AmazonS3ConfigKey::Checksum, checksum);
         check_variables(&settings).map_err(|problem| unusable(&problem))?;
         if WAYS_IN.iter().all(|way| settings.get_config_value(way).is_none()) {
             return Err(unusable(

@@ -3,6 +3,7 @@
 mod bucket;
 mod directory;
 mod scratch;
+mod watched;
 
 use std::io;
 use std::path::Path;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 use self::bucket::Bucket;
 use self::directory::Directory;
 pub use self::scratch::Scratch;
+use self::watched::Watched;
 use crate::failure::{Exit, Result};
 
 /// What a write does to a file that has the name already.
@@ -61,7 +63,7 @@ pub trait Store: Send + Sync {
 /// Returns the store that `target` names, which is `s3://BUCKET/PREFIX` or a directory.
 pub fn open(target: &Path) -> Result<Arc<dyn Store>> {
     if let Some(url) = target.to_str().filter(|url| url.starts_with("s3://")) {
-        return Ok(Arc::new(Bucket::open(url)?));
+        return Ok(Arc::new(Watched(Arc::new(Bucket::open(url)?))));
     }
     // As for `rsync`, a colon before the first slash marks a remote place, and `./` in front makes any name local.
     let name = target.to_string_lossy();
@@ -71,5 +73,5 @@ pub fn open(target: &Path) -> Result<Arc<dyn Store>> {
              For a directory that really has this name, write `./{name}`."
         )));
     }
-    Ok(Arc::new(Directory::new(target)))
+    Ok(Arc::new(Watched(Arc::new(Directory::new(target)))))
 }

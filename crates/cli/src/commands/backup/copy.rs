@@ -70,14 +70,15 @@ impl Copier<'_> {
         loop {
             let (part, reading, next) = self.read_part(client, &rest, &feed).await?;
             if !part.fences.is_empty() {
-                entries.push((self.archive.write_copied_part(&part, &reading)?, reading));
+                let entry = self.archive.write_copied_part(&part, &reading)?;
+                self.progress.advance(entry.records, 0);
+                entries.push((entry, reading));
             }
             match next {
                 High::Key(next) if range.contains(&next) => rest.low = next,
                 _ => break,
             }
         }
-        self.progress.advance(1, 0);
         Ok(entries)
     }
 
@@ -111,7 +112,7 @@ impl Copier<'_> {
                 revisions.push(revision);
             }
             let rows = rows.finish();
-            self.progress.advance(0, rows.len() as u64);
+            self.progress.advance(rows.len() as u64, rows.len() as u64);
             bytes += rows.packed_len();
             pages.extend(Some(rows).filter(|rows| !rows.is_empty()));
             match page.end {

@@ -183,7 +183,9 @@ impl FullCopy<'_> {
         let (kept, mut unused) = salvage(archive, origin, crew)?;
         let (mut parts, mut readings): (Vec<_>, Vec<_>) = kept.into_iter().unzip();
         let ranges = divide::divide(gaps_within(&parts, keys), cuts);
-        let progress = Progress::begin("Copying", ranges.len() as u64);
+        // All ranges may be under way at once, so it goes by records. Each is a step when it is read, and again when it is stored.
+        let records = self.census.records() as u128 * ranges.len() as u128 / (cuts.len() as u128 + 1);
+        let progress = Progress::begin("Copying", 2 * (records as u64).min(self.census.records()));
         let cursor = &decode(&manifest.start.as_ref().expect("it can be finished").cursor)?;
         if self.holds() {
             let (mut hold, roster) = (Hold::of(origin, keys), &self.census.roster);

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use indicatif::HumanBytes;
 use rightlink_census::{Census, Forecast};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{Domain, Domains, MachineEntry, REPLICAS, Room};
+use rightlink_protocol::roster::{Domain, Domains, MachineEntry, REPLICAS};
 
 use crate::output::{count, list};
 
 /// Data takes more room on disk than its own size, and is never spread quite evenly.
 const ROOM_FACTOR: u64 = 2;
+/// A machine that uses this much of its limit on leaves may have too little for another replica.
+const SHORT_OF_MEMORY_PERCENT: u32 = 75;
 
 /// Returns the working machines that would be left.
 pub fn staying(census: &Census, leaving: &BTreeSet<MachineId>) -> Vec<MachineId> {
@@ -103,7 +105,7 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
             ));
         }
         let lacks_memory =
-            after.machines.values().any(|entry| matches!(entry.room, Room::LittleMemory { .. }));
+            census.up().any(|status| status.metadata.percent_used() >= SHORT_OF_MEMORY_PERCENT);
         let remedy =
             if lacks_memory { "Restart the others with a larger --cache-mb" } else { "Free some space" };
         return Some(format!(

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet};
-use rightlink_client::Error;
+use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Address;
@@ -76,15 +76,27 @@ async fn drain(target: &Target, census: &Census, args: &Args) -> Result {
         ));
         return Ok(());
     }
-    if !leaving.iter().all(|&machine| census.roster.is_draining(machine))
-        && let Some(reason) = feasibility::objection(census, &leaving, args.fewer_zones)
-    {
-        return Err(Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed.")));
+    let mut later = None;
+    loop {
+        let census = later.as_ref().unwrap_or(census);
+        if !leaving.iter().all(|&machine| census.roster.is_draining(machine))
+            && let Some(reason) = feasibility::objection(census, &leaving, args.fewer_zones)
+        {
+            return Err(
+                Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed."))
+            );
+        }
+        // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
+        let staying = feasibility::staying(census, &leaving);
+        let request = |&machine: &MachineId| AdminRequest::DrainOnto { machine, staying: staying.clone() };
+        let refusal = match ask(&fleet, named.iter().map(request)).await {
+            Err(failure) if failure.exit == Exit::Refused => failure,
+            result => break result?,
+        };
+        // If another drain has begun meanwhile, the checks are made again without its machines.
+        let has_left = |now: &Census| feasibility::staying(now, &leaving).len() < staying.len();
+        later = Some(Census::take_confirmed(&fleet).await.ok().filter(has_left).ok_or(refusal)?);
     }
-    // It asks even if they are draining already, to shut out a cancellation that may still be on its way.
-    let staying = feasibility::staying(census, &leaving);
-    let request = |&machine: &MachineId| AdminRequest::DrainOnto { machine, staying: staying.clone() };
-    ask(&fleet, named.iter().map(request)).await?;
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
     note(format!(
@@ -123,7 +135,7 @@ fn identify(census: &Census, address: &str) -> Result<MachineId> {
 async fn ask(fleet: &Fleet, requests: impl Iterator<Item = AdminRequest>) -> Result {
     // The arguments were checked already, so the roster rejects a request only if the cluster has changed since.
     let as_refusal = |error| match error {
-        Error::Invalid { reason } => Error::Refused { reason, kind: None },
+        Error::Invalid { reason } => Error::Refused { reason, kind: Some(FailureKind::Busy) },
         other => other,
     };
     for (done, request) in requests.enumerate() {

@@ -116,10 +116,11 @@ impl Reading {
             return Err("the keys of this table are SERIES/TIME/ID".into());
         }
         let key_hex = find(fields, Role::KeyHex)?.map(|_| &key[..]);
-        let value_hex = find(fields, Role::ValueHex)?.and_then(|hex| unhex(hex).ok());
+        let value_hex = find(fields, Role::ValueHex)?;
         let is_edited = |field: &&Field| match field.role {
             Role::Value => {
-                value_hex.as_ref().is_some_and(|value| field.text != String::from_utf8_lossy(value))
+                let value = value_hex.and_then(|hex| unhex(hex).ok());
+                value.is_some_and(|value| field.text != String::from_utf8_lossy(&value))
             }
             _ => key_hex.is_some_and(|key| self.contradicts(field, key)),
         };
@@ -127,7 +128,7 @@ impl Reading {
             let hex = if field.role == Role::Value { Role::ValueHex } else { Role::KeyHex };
             fields.iter().any(|other| other.role == hex && other.repeats_text)
         };
-        match fields.iter().filter(is_edited).find(|field| !field.is_blank() || had_text(field)) {
+        match fields.iter().filter(|field| !field.is_blank() || had_text(field)).find(is_edited) {
             Some(Field { name, .. }) => Err(format!(
                 "`{name}` disagrees with the hexadecimal form beside it. If the change is meant, remove that form. If a \
                  spreadsheet changed it, open the original file with that column as text"
@@ -238,11 +239,22 @@ fn object_of(fields: &[Field]) -> Result<Bytes, String> {
     {
         Some(other) => Err(twice(other, field)),
         None => {
-            Ok(format!("{}:{}", quote(field.name), field.json.map_or_else(|| quote(&field.text), Into::into)))
+            Ok(format!("{}:{}", quote(field.name), field.json.map_or_else(|| quote(&field.text), compact)))
         }
     };
     let members: Vec<_> = kept.iter().enumerate().map(member).collect::<Result<_, _>>()?;
     Ok(format!("{{{}}}", members.join(",")).into())
+}
+
+/// Returns valid JSON without the white space between its tokens. Parsing it would round numbers and reorder members.
+fn compact(json: &str) -> String {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    let is_kept = |&letter: &char| {
+        is_in_string ^= letter == '"' && !is_escaped;
+        is_escaped = letter == '\\' && !is_escaped;
+        is_in_string || !letter.is_ascii_whitespace()
+    };
+    json.chars().filter(is_kept).collect()
 }
 
 fn twice(first: &Field, second: &Field) -> String {

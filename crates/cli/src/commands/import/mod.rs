@@ -25,7 +25,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use rightlink_client::Client;
+use rightlink_client::{Client, LoadedDepots};
 use rightlink_wire::{Fill, TABLE_PREFIX_BYTES, Write};
 use tokio::sync::mpsc;
 
@@ -126,8 +126,12 @@ async fn store_all(
     patience: Arc<Patience>,
 ) -> Tally {
     let (mut tally, mut under_way) = (Tally::default(), FuturesOrdered::new());
+    let mut depots = LoadedDepots::default();
     for client in clients.iter().cycle() {
         let next = if tally.failure.is_none() { input.recv().await } else { None };
+        if let Some(next) = &next {
+            depots.note_all(next.lines.iter().map(|line| line.key));
+        }
         // Of two lines with one key the later wins, so a stretch that may repeat a key waits for all before it.
         let company = if next.as_ref().is_some_and(|next| !next.must_wait) { LANES - 1 } else { 0 };
         while under_way.len() > company {
@@ -146,6 +150,9 @@ async fn store_all(
             _ if under_way.is_empty() => break,
             _ => {}
         }
+    }
+    if tally.failure.is_none() {
+        bulk::place_edges(&clients[0], depots).await;
     }
     tally
 }

@@ -359,6 +359,12 @@ fn a_leap_second_is_refused_however_it_is_written() {
 }
 
 #[test]
+fn nested_extra_fields_are_kept_without_their_indentation() {
+    let line = r#"{"depot":17,"micros":1798876800000000,"parcel":"1Z9","at": { "b" : [ 1.10, "x \" y\\" ],  "a": 2 }}"#;
+    assert_eq!(value_of(line, "--extra-fields keep").unwrap(), r#"{"at":{"b":[1.10,"x \" y\\"],"a":2}}"#);
+}
+
+#[test]
 fn a_null_is_kept_with_the_other_extra_fields() {
     let line = r#"{"depot":17,"micros":1798876800000000,"parcel":"1Z9","key":null,"value":null,"belt":4,"door":null}"#;
     assert_eq!(value_of(line, "--extra-fields keep").unwrap(), r#"{"value":null,"belt":4,"door":null}"#);

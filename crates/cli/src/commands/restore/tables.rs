@@ -12,11 +12,13 @@ use rightlink_wire::{
     rows_with,
 };
 
+use super::merge::listed_at_risk;
 use crate::archive::view::View;
 use crate::archive::{Entry, Part};
 use crate::commands::set::{self, retention};
 use crate::commands::upgrade::reserved::{KEYS_NAMED, name_keys};
 use crate::failure::{Exit, Result};
+use crate::notation::show_stored_key;
 use crate::output::{count, note};
 use crate::target::Target;
 
@@ -28,6 +30,8 @@ pub struct Placement<'a> {
     own: Option<Catalogue>,
     /// The table for the backup's reserved keys that are of no table. They keep all their bytes there.
     for_strays: Option<&'a str>,
+    /// The backup's tables that are left out.
+    forgone: BTreeSet<TableId>,
 }
 
 /// What some keys of the backup are.
@@ -45,7 +49,23 @@ impl<'a> Placement<'a> {
             saved,
             own: (roster.format() >= Format::V10).then(|| roster.tables().clone()),
             for_strays,
+            forgone: BTreeSet::new(),
         }
+    }
+
+    /// Leaves out the tables that this cluster has dropped, if a recovery put their keys at risk. A drop is a later delete of them all.
+    pub fn keep_drops(&mut self, keys: &Fences, roster: &Roster) {
+        let at_risk = listed_at_risk(roster);
+        let stays_dropped = |table: &&Table| {
+            roster.tables().has_dropped(table.id) && at_risk.overlapping(&table.id.keys()).next().is_some()
+        };
+        let leave_out = |Table { name, id, .. }: &Table| {
+            note(format!(
+                "The table `{name}` has been dropped since the backup, and is left out. --table {name} brings it back."
+            ));
+            *id
+        };
+        self.forgone = self.tables_among(keys).into_iter().filter(stays_dropped).map(leave_out).collect();
     }
 
     /// Returns the keys at which a range must be cut, so that each piece has one place.
@@ -60,7 +80,7 @@ impl<'a> Placement<'a> {
         match (&self.saved, TableId::of(&keys.low)) {
             _ if !is_reserved(&keys.low) => Source::Default,
             (None, _) if self.own.is_none() => Source::Default,
-            (Some(saved), Some(id)) if saved.has_dropped(id) => Source::Dropped,
+            (Some(saved), Some(id)) if saved.has_dropped(id) || self.forgone.contains(&id) => Source::Dropped,
             (Some(saved), Some(id)) => saved.get(id).map_or(Source::Stray, Source::Table),
             _ => Source::Stray,
         }
@@ -156,6 +176,7 @@ impl<'a> Placement<'a> {
         let mut tables = Vec::from_iter(
             self.saved.iter().flat_map(Catalogue::iter).filter(|it| it.id.keys().overlaps(keys)),
         );
+        tables.retain(|table| !self.forgone.contains(&table.id));
         tables.sort_by_key(|table| table.id.number());
         tables
     }
@@ -221,17 +242,7 @@ impl<'a> Placement<'a> {
 
     /// Returns a key of the cluster as a person knows it.
     pub fn show(&self, key: &[u8]) -> String {
-        let table = TableId::of(key).and_then(|id| self.own.as_ref()?.get(id));
-        table.map_or_else(
-            || rightlink_client::ScanKey::show_key(key),
-            |table| {
-                let notation = crate::notation::Notation {
-                    hex: false,
-                    form: crate::notation::KeyForm::of(Some(&table.into())),
-                };
-                format!("{} of the table `{}`", notation.show_key(&key[TABLE_PREFIX_BYTES..]), table.name)
-            },
-        )
+        show_stored_key(key, self.own.as_ref())
     }
 
     /// Gives the chosen tables among these keys the retentions that they had. That removes records for good, so it is left to the

@@ -51,6 +51,7 @@ async fn each_act_is_listed_once_under_its_true_author_and_a_flood_of_denials_ta
             id: 1,
             group,
             any_replica: false,
+            wants_neighbours: false,
             caller,
             time_left,
             seen,

@@ -34,6 +34,9 @@ async fn routes_paths_and_refusals_end_at_a_scanners_depots() {
     let ranges = ranges_in(line.call(&Op::Locate { key: own.clone() }).unwrap());
     assert!(ranges.len() >= 2 && ranges.iter().all(|range| depot.encloses(range)), "{ranges:?}");
 
+    let words = format!("locate 16/5/1Z000 --tls {}", issue(&cluster, "door", "app:loads=read").display());
+    cluster.run(&words).fails(2, "outside this certificate's rights");
+
     cluster.local.kill(&[1, 2]).unwrap();
     let ranges = eventually("a refusal names a range", async || {
         let response = line.call(&get(&own)).unwrap();

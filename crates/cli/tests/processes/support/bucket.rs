@@ -115,8 +115,11 @@ impl MockBucket {
                     std::thread::sleep(Duration::from_millis(5));
                 }
                 let name = path.splitn(3, '/').nth(2).unwrap_or_default();
+                // As a bucket with Object Lock does.
+                let lacks_checksum = method == "PUT" && after("x-amz-checksum-").is_none();
                 match after("prefix=") {
                     Some(prefix) => (200, self.list(&prefix.replace("%2F", "/")).into()),
+                    None if lacks_checksum => (400, Vec::new()),
                     None => self.apply(method, name, after("if-none-match: ").is_some(), body),
                 }
             }

@@ -7,7 +7,7 @@ use rightlink_wire::{FailureKind, Outcome, Response};
 /// Clients keep their requests from waiting for much longer than this, and hold the rest back.
 pub const QUEUE_TARGET: Duration = Duration::from_millis(20);
 
-/// The state of the queue in which the driver keeps clients' requests until the machine takes them.
+/// The state of the [queue](crate::FairQueue) in which the driver keeps clients' requests until the machine takes them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestQueue {
     /// How long the requests that leave it now have waited.
@@ -22,9 +22,11 @@ impl RequestQueue {
         self.delay >= QUEUE_TARGET / 2
     }
 
-    /// Whether a request with so much time left would be answered too late to be of use.
-    pub fn is_too_slow_for(&self, time_left: Option<Duration>) -> bool {
-        time_left.is_some_and(|time_left| time_left <= self.delay)
+    /// Returns the outcome of a request that would be answered too late to be of use.
+    pub fn refusal_when_slow() -> Outcome {
+        let message =
+            "this machine's queue is longer than the time that the request has left. Nothing was changed.";
+        Outcome::failed(FailureKind::Overloaded, message)
     }
 
     /// The answer to a client's request that finds the queue full.

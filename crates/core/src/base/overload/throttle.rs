@@ -5,17 +5,26 @@
 //! rises or falls until the other ticks are a little worse than that. Load changes, not least when a machine has failed, so
 //! a long copy rests now and then to measure again.
 //!
-//! What is usual may itself be a backlog, as when the survivors of a failure are at their limit. So whatever is copied while
-//! requests queue for the machine's thread is paid for at the least rate. `journal/resumable-repair.md` has the measurements.
+//! What is usual may itself be a backlog, as when the survivors of a failure are at their limit. So copying *gives way* while
+//! requests queue for the machine's thread, and takes only the time that they leave. `journal/returns.md` has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::Time;
 
 /// Sent and received together. Below this, a missing copy is the greater harm.
 const LEAST_BYTES_A_SECOND: f64 = (40 << 20) as f64;
+/// The rate of a copy that gives way. It takes about 2% of a thread.
+const YIELDING_BYTES_A_SECOND: f64 = (5 << 20) as f64;
+/// No transfer waits for longer than this for the sake of others, since its peer would soon give it up.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A machine with time to spare takes in its requests within a turn or two.
 const BACKLOG: Duration = Duration::from_millis(3);
+/// Requests come in bursts, so a backlog is over only when none has been seen for this long.
+const CALM: Duration = Duration::from_millis(20);
+/// A backlog that outlasts so much giving way is not the copy's doing. It may be a bulk load, which fills any machine for hours.
+const LONGEST_YIELDING: Duration = Duration::from_secs(30);
 /// Waits may be so many times the usual, and this much longer.
 const TOLERANCE: (f64, Duration) = (1.6, Duration::from_micros(200));
 /// The share by which one tick raises the rate if nobody waits at all.
@@ -38,7 +47,8 @@ pub struct Throttle {
     /// A moving average of the longest waits of ticks without copying.
     usual_wait: Option<Duration>,
     ticks_since_rest: u32,
-    has_backlog: bool,
+    /// When the latest backlog began, and when it ends unless it is seen again.
+    backlog: Range<Time>,
 }
 
 impl Default for Throttle {
@@ -51,7 +61,7 @@ impl Default for Throttle {
             longest_wait: Duration::ZERO,
             usual_wait: None,
             ticks_since_rest: 0,
-            has_backlog: false,
+            backlog: Time::ZERO..Time::ZERO,
         }
     }
 }
@@ -60,9 +70,24 @@ impl Throttle {
     /// Pays for bytes that were just copied, and returns when their transfer may go on. Transfers queue behind one
     /// another, so none starves.
     pub fn spend(&mut self, now: Time, bytes: usize) -> Time {
+        let yielded_at = self.paid_at.max(now) + time_for(bytes, YIELDING_BYTES_A_SECOND);
+        self.spend_urgently(now, bytes);
+        if self.backlog.contains(&now) && now - self.backlog.start < LONGEST_YIELDING {
+            self.paid_at = self.paid_at.max(yielded_at.min(now + LONGEST_PAUSE));
+        }
+        self.free_at(now)
+    }
+
+    /// Does the same for a transfer that would never end if it gave way.
+    pub fn spend_urgently(&mut self, now: Time, bytes: usize) -> Time {
         self.bytes += bytes;
-        let rate = if self.has_backlog { LEAST_BYTES_A_SECOND } else { self.bytes_a_second };
-        self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / rate);
+        let rate = if self.backlog.contains(&now) { LEAST_BYTES_A_SECOND } else { self.bytes_a_second };
+        self.paid_at = self.paid_at.max(now) + time_for(bytes, rate);
+        self.free_at(now)
+    }
+
+    /// Returns when all that has been copied is paid for.
+    pub fn free_at(&self, now: Time) -> Time {
         now + (self.paid_at - now).saturating_sub(CREDIT)
     }
 
@@ -72,8 +97,12 @@ impl Throttle {
     }
 
     /// Notes how long the requests of this turn have waited for the machine's thread.
-    pub fn note_queue(&mut self, delay: Duration) {
-        self.has_backlog = delay >= BACKLOG;
+    pub fn note_queue(&mut self, now: Time, delay: Duration) {
+        if delay >= BACKLOG {
+            // A long turn is no calm.
+            let is_new = now > self.backlog.end + delay;
+            self.backlog = if is_new { now } else { self.backlog.start }..now + CALM;
+        }
     }
 
     /// Adjusts the rate. `is_storing` says that the disk still has much to write.
@@ -100,6 +129,10 @@ impl Throttle {
             (self.paid_at, self.ticks_since_rest) = (self.paid_at.max(now + REST.1 + CREDIT), 0);
         }
     }
+}
+
+fn time_for(bytes: usize, bytes_a_second: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / bytes_a_second)
 }
 
 #[cfg(test)]
@@ -147,8 +180,38 @@ mod tests {
     fn a_backlog_slows_a_copy_at_once_whatever_rate_it_has_reached() {
         let mut throttle = Throttle { bytes_a_second: 1e9, ..Throttle::default() };
         assert_eq!(throttle.spend(Time::ZERO, 1 << 20), Time::ZERO);
-        throttle.note_queue(Duration::from_millis(20));
+        throttle.note_queue(Time::ZERO, Duration::from_millis(20));
         assert!(throttle.spend(Time::ZERO, 1 << 20) > Time::ZERO + Duration::from_millis(20));
+    }
+
+    /// Copies beside clients that need so much of the thread. A mebibyte takes 3 ms of it. Returns the longest wait of a
+    /// request, and the mebibytes that were copied.
+    fn copy_beside(demand: f64, seconds: u64) -> (Duration, u64) {
+        let (mut throttle, mut next, mut copied) = (Throttle::default(), Time::ZERO, 0);
+        let (turn, mut queued, mut longest) = (Duration::from_millis(1), Duration::ZERO, Duration::ZERO);
+        for now in (0..1000 * seconds).map(|millis| Time::from_micros(1000 * millis)) {
+            queued = (queued + turn.mul_f64(demand)).saturating_sub(turn);
+            throttle.note_queue(now, queued);
+            if now >= next {
+                (next, queued, copied) = (throttle.spend(now, 1 << 20), queued + 3 * turn, copied + 1);
+            }
+            longest = longest.max(queued);
+        }
+        (longest, copied)
+    }
+
+    #[test]
+    fn a_copy_takes_only_the_time_that_clients_leave() {
+        for (demand, least_mebibytes_a_second) in [(0.5, 35), (0.9, 8), (0.97, 5)] {
+            let (longest, copied) = copy_beside(demand, 100);
+            assert!(longest < Duration::from_millis(20), "{demand}: {longest:?}");
+            assert!(copied >= 100 * least_mebibytes_a_second, "{demand}: {copied}");
+        }
+    }
+
+    #[test]
+    fn a_backlog_that_never_ends_does_not_hold_a_copy_back_for_long() {
+        assert!(copy_beside(1.0, 100).1 > 2800);
     }
 
     #[test]

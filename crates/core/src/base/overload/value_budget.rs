@@ -9,6 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rightlink_wire::Op;
+
 use crate::MachineId;
 use crate::base::places::Holder;
 
@@ -19,10 +21,17 @@ pub const VALUE_BUDGET_BYTES: usize = 16 << 20;
 const HELD_PER_FREE: usize = 7;
 /// A group that holds less than one part in so many of a budget asks for little.
 const MODEST_PARTS: usize = 32;
-/// A leader does not count a value of up to this size. The limits on the number of its queries bound those.
-const PETTY_VALUE_BYTES: usize = 256;
+/// No value of up to this size is refused for want of memory. The limits on the number of requests bound those.
+pub const PETTY_VALUE_BYTES: usize = 256;
 /// What a party holds at a leader beyond this is its excess, for which no other party is refused.
 const MODEST_PARTY_BYTES: usize = 128 << 10;
+
+/// Returns the size of an operation's value, or zero if that is petty.
+#[inline]
+pub fn large_value_bytes(op: &Op) -> usize {
+    let Op::Write { write, .. } = op else { return 0 };
+    write.value().map(|value| value.len()).filter(|&bytes| bytes > PETTY_VALUE_BYTES).unwrap_or(0)
+}
 
 /// Whether a group that holds `own` bytes may have another value, in a place that holds `total`. Groups that serve nobody
 /// can fill the budget, but cannot keep writes from the others by that (Rule 5).
@@ -83,23 +92,30 @@ impl LeaderBudget {
     /// Asks for room for so many bytes, unless that has been granted already.
     #[inline]
     pub fn claim(&mut self, claim: &mut Claim, bytes: usize, sender: Option<Holder>, machine: &HeldBytes) {
-        if bytes <= PETTY_VALUE_BYTES || matches!(claim, Claim::Granted(_)) {
+        if matches!(claim, Claim::Granted(_)) {
             return;
         }
         let own = self.modest.get() + self.excess.get();
         let is_admitted = admits(own, machine.get(), VALUE_BUDGET_BYTES)
             || (machine.get() < largest_share(VALUE_BUDGET_BYTES)
                 && self.lets_pass(sender, own, VALUE_BUDGET_BYTES));
-        *claim = if is_admitted {
-            let caller = self.by_sender.entry(by_any_machine(sender)).or_default();
-            let party = self.by_holder.entry(holder_of(sender)).or_default();
-            let leader = if party.get() < MODEST_PARTY_BYTES { &self.modest } else { &self.excess };
-            let accounts = [caller.clone(), party.clone(), leader.clone(), machine.clone()];
-            accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
-            Claim::Granted(Box::new(Charge { accounts, bytes }))
-        } else {
-            Claim::Denied
-        };
+        match is_admitted {
+            true => self.count(claim, bytes, sender, machine),
+            false => *claim = Claim::Denied,
+        }
+    }
+
+    /// Counts so many bytes whether or not there is room, unless they have been granted already.
+    pub fn count(&mut self, claim: &mut Claim, bytes: usize, sender: Option<Holder>, machine: &HeldBytes) {
+        if matches!(claim, Claim::Granted(_)) {
+            return;
+        }
+        let caller = self.by_sender.entry(by_any_machine(sender)).or_default();
+        let party = self.by_holder.entry(holder_of(sender)).or_default();
+        let leader = if party.get() < MODEST_PARTY_BYTES { &self.modest } else { &self.excess };
+        let accounts = [caller.clone(), party.clone(), leader.clone(), machine.clone()];
+        accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
+        *claim = Claim::Granted(Box::new(Charge { accounts, bytes }));
     }
 
     /// Says whether a party may add to a full place of this leader, which holds `bytes`. One that holds little may, up to half of

@@ -47,13 +47,14 @@ impl Connections {
         now: Time,
         request: u64,
         leader: Peer,
+        is_write: bool,
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         self.machine_mut(leader).demand.note(now, request);
         if self.is_busy()
             || !self.machine(leader).may_dial(now)
             || self.machine(leader).failures > 0
-            || self.has_queued_dial()
+            || self.must_make_do(now)
         {
             return None;
         }
@@ -61,10 +62,14 @@ impl Connections {
         if open.clone().count() < FREE_CONNECTIONS {
             return None;
         }
-        if !self.machine(leader).demand.is_high(now, request) {
-            return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
+        let (usual, most_used) = open.max_by_key(|(_, m)| m.demand.share(request))?;
+        let demand = self.machine(leader).demand;
+        // A handshake costs as much as dozens of forwards. Writes show where an edge is, but reads of the keys behind it soon pass.
+        let will_last =
+            is_write || demand.is_frequent(now) || demand.share(request) >= most_used.demand.share(request);
+        if !(demand.is_high(now, request) && will_last) {
+            return Some(usual);
         }
-        drop(open);
         self.close_spare(now, request, effects);
         None
     }
@@ -121,7 +126,7 @@ impl Connections {
         if let Some(leader) = leader.filter(|&leader| self.is_reachable(leader)) {
             return Choice::Ask(leader);
         }
-        if self.has_queued_dial() {
+        if self.must_make_do(now) {
             let peers = self.everyone().filter(|&peer| wanted(peer));
             return self.choose_open(now, peers).unwrap_or(Choice::Nobody);
         }

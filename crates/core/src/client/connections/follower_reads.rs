@@ -146,11 +146,13 @@ impl Connections {
                 _ => Choice::Nobody,
             };
         }
-        // The client's fixed number decides whether it goes and to whom, so that it needs only one more connection.
+        // The client's fixed number decides whether it goes and to whom, so that it needs at most one more connection.
         let number = *self.lottery_number.get_or_insert_with(|| self.rng.u8(..100));
         let followers = replicas.iter().copied().filter(|peer| peer != leading);
-        let candidates = followers.clone().cycle().skip(number.into()).take(followers.count());
-        for follower in candidates.filter(|_| number < percent) {
+        let mut candidates: SmallVec<[Peer; 2]> =
+            followers.clone().cycle().skip(number.into()).take(followers.count()).collect();
+        candidates.sort_by_key(|&peer| !self.machine(peer).is_open());
+        for follower in candidates.into_iter().filter(|_| number < percent) {
             self.machine_mut(follower).demand.note(now, *request);
             if self.takes_reads(now, follower, request, read, effects) {
                 return Choice::Ask(follower);

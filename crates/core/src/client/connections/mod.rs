@@ -12,6 +12,7 @@
 //!
 //! A dial is *queued* if the machine has said that it has other handshakes to do first. Thousands of clients are then
 //! dialing at once, and each further dial would delay them all. So the client makes do with what it has, or waits.
+//! Once that dial has ended, it does so for about as long again, since others are still waiting for their first connection.
 //!
 //! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
@@ -216,6 +217,8 @@ pub struct Connections {
     reach: Reach,
     /// No machine is due before this. It is allowed to be early, so that an answer need not move it.
     next_check: Time,
+    /// A dial has waited in a queue, and those of other clients probably do so until about this time.
+    crowded_until: Time,
     /// How often the client begins an operation.
     rate: Rate,
     /// A number below 100 that is drawn once. The client is among the first so many percent to read from followers.
@@ -231,6 +234,7 @@ impl Connections {
             given: 0,
             reach: Reach::default(),
             next_check: Time::NEVER,
+            crowded_until: Time::ZERO,
             rate: Rate::default(),
             lottery_number: None,
             rng,
@@ -328,6 +332,11 @@ impl Connections {
 
     fn has_queued_dial(&self) -> bool {
         self.machines.iter().any(|m| matches!(m.state, State::Queued { .. }))
+    }
+
+    /// Whether another dial would hold up those of clients that have no connection.
+    fn must_make_do(&self, now: Time) -> bool {
+        self.has_queued_dial() || (now < self.crowded_until && self.has_open())
     }
 
     pub fn is_dialing(&self) -> bool {
@@ -490,6 +499,9 @@ impl Connections {
 
     pub fn opened(&mut self, now: Time, peer: Peer) {
         self.note_reach(peer, true);
+        if let State::Queued { since } = self.machine(peer).state {
+            self.crowded_until = now + (now - since).mul_f64(1.0 + self.rng.f64());
+        }
         self.machine_mut(peer).heard_at = now;
         self.set_state(peer, State::Open { quiet_since: None });
     }

@@ -20,15 +20,12 @@ mod window;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Cost, Op};
+use rightlink_wire::Op;
 
 pub(super) use self::admission::{Admission, Call};
 pub use self::queues::{Queues, Turn};
 pub(super) use self::window::{Feedback, Place};
-use super::value_bytes;
-
-/// Where rows are larger, a window is cut by the wait that they cause.
-const USUAL_ROW_BYTES: usize = 256;
+use crate::base::overload::weight::weigh;
 
 /// A class of operations that wait only behind each other, such as those of one of a gateway's callers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,7 +33,7 @@ pub struct Lane {
     pub number: u32,
     /// The largest size of each of its windows.
     pub max_in_flight: u32,
-    /// An operation takes one more place for each kibibyte that it sends or may be answered with. This is for lanes of different
+    /// An operation takes as many places as it [weighs](weigh). This is for lanes of different
     /// callers, whose requests and answers queue behind each other on one connection.
     pub counts_bytes: bool,
 }
@@ -44,12 +41,7 @@ pub struct Lane {
 impl Lane {
     /// Returns how many places an operation takes in a window.
     fn weigh(self, op: &Op) -> usize {
-        let bytes = match op.declaration().cost {
-            _ if !self.counts_bytes => 0,
-            Cost::Page(scan) => scan.byte_limit().min(scan.row_limit() * USUAL_ROW_BYTES),
-            Cost::Slight | Cost::Record | Cost::Walk => value_bytes(op),
-        };
-        1 + bytes / 1024
+        if self.counts_bytes { weigh(op) } else { 1 }
     }
 }
 

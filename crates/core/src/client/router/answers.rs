@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Failure, FailureKind, Op, Outcome, Reading, Reason, Request, Response, Route};
 
 use super::Router;
@@ -145,19 +145,26 @@ impl<T> Router<T> {
         // A route for no keys only names more machines to ask. Its sender does not know who leads.
         if !route.fences.is_empty() {
             let is_new = self.routes.leader(route.group).is_some_and(|known| known != leader);
-            let mut receipts = self.receipts.lock();
-            let unrouted = receipts.unrouted_in(now, &route.fences, self.receipts.source(connection));
-            let formers = unrouted.into_iter().rev().chain(self.routes.groups_in(&route.fences));
-            formers
-                .filter(|&former| former != route.group)
-                .for_each(|former| receipts.note_move(former, route.group, &route.fences));
-            let evicted = self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
-            evicted.iter().for_each(|(keys, group)| receipts.note_unrouted(*group, keys));
-            drop(receipts);
+            self.routes.set_members(route.group, Members { leader, replicas });
+            self.learn_range(now, connection, &route.fences, route.group);
+            for (keys, group) in &route.neighbours {
+                if self.routes.has_gap_for(keys, *group) {
+                    self.learn_range(now, connection, keys, *group);
+                }
+            }
             if is_new {
                 self.follow_new_leader(route.group);
             }
         }
+    }
+
+    fn learn_range(&mut self, now: Time, connection: ConnectionId, keys: &Fences, group: GroupId) {
+        let mut receipts = self.receipts.lock();
+        let unrouted = receipts.unrouted_in(now, keys, self.receipts.source(connection));
+        let formers = unrouted.into_iter().rev().chain(self.routes.groups_in(keys));
+        formers.filter(|&former| former != group).for_each(|former| receipts.note_move(former, group, keys));
+        let evicted = self.routes.learn(keys.clone(), group);
+        evicted.iter().for_each(|(keys, group)| receipts.note_unrouted(*group, keys));
     }
 
     /// Wakes the operations that were waiting for a scout, or for a retry that is now free.
@@ -238,6 +245,9 @@ impl<T> Router<T> {
                 self.operations[slot.0].release();
                 return self.advance(now, slot);
             }
+            self.operations[slot.0].give_up();
+        }
+        if failure.reason == Reason::NotPrimary {
             self.operations[slot.0].give_up();
         }
         if failure.kind == FailureKind::Overloaded {

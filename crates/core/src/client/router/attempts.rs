@@ -78,8 +78,13 @@ impl<T> Router<T> {
         let operation = &self.operations[slot.0];
         let route = operation.op.point().and_then(|point| self.routes.find(point));
         if let Some((group, members)) = route.filter(|_| operation.appointment.is_none())
-            && let Some(peer) =
-                self.connections.go_between(now, self.last_request, members.leader, &mut self.effects)
+            && let Some(peer) = self.connections.go_between(
+                now,
+                self.last_request,
+                members.leader,
+                matches!(operation.op, Op::Write { .. }),
+                &mut self.effects,
+            )
         {
             return self.send(now, slot, peer, Some((group, members.leader)), false);
         }
@@ -257,8 +262,19 @@ impl<T> Router<T> {
         };
         let scope = scope.unwrap_or_else(|| rightlink_wire::Scope::implied_by(&op));
         let validity = Validity { attribution, ..Validity::until(deadline) };
-        let request =
-            Request { id: request, group: named, any_replica, caller, time_left, validity, seen, scope, op };
+        let wants_neighbours = route.is_none() && self.routes.are_many();
+        let request = Request {
+            id: request,
+            group: named,
+            any_replica,
+            wants_neighbours,
+            caller,
+            time_left,
+            validity,
+            seen,
+            scope,
+            op,
+        };
         self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }
@@ -293,6 +309,15 @@ impl<T> Router<T> {
         for slot in slots.map(|(slot, _)| Slot(slot)).collect::<Vec<_>>() {
             self.give_up(now, slot);
         }
+    }
+
+    /// Ends every operation, as if its time were up.
+    pub fn give_up_all(&mut self, now: Time) {
+        while let Some(tag) = self.evict() {
+            self.end_unsent(tag, Error::Refused(crate::client::Cause::NoAnswer));
+        }
+        self.is_abandoned = |_| true;
+        self.give_up_abandoned(now);
     }
 
     fn give_up(&mut self, now: Time, slot: Slot) {

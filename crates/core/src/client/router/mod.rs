@@ -14,8 +14,7 @@ use rightlink_wire::{Address, Attribution, Caller, Op, Reading, Scope, Seen, Ses
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
-use super::clock_sample::ClockSamples;
-use super::connections::{ConnectionId, Connections, Lapse, Transfer};
+use super::connections::{ConnectionId, Connections, Lapse, Peer, Transfer};
 use super::detours::Detours;
 use super::flow::{Admission, Call, Lane};
 use super::operation::{Operation, Purpose};
@@ -27,6 +26,7 @@ use super::session::Session;
 use super::stuck::Stuck;
 use super::{Completion, Effect, Error};
 use crate::Time;
+use crate::base::deadline::ClockSamples;
 use crate::base::overload::retry_budget::RetryBudget;
 
 /// See the [module](super).
@@ -59,7 +59,7 @@ pub struct Router<T> {
     pub(super) effects: Vec<Effect<T>>,
     /// See [`Router::abandoning_if`].
     is_abandoned: fn(&T) -> bool,
-    clocks: ClockSamples,
+    clocks: ClockSamples<Peer>,
     /// See [`Router::relaying_deadlines`].
     not_after_of: fn(&T) -> Option<Reading>,
     /// See [`Router::naming_callers`].

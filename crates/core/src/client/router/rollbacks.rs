@@ -33,6 +33,7 @@ pub(super) fn to_present<T>(
             others.extend(op.keys().iter().flat_map(|keys| receipts.unrouted_in(now, keys, source)));
             receipts.present_with(now, expected, &others, source, passed)
         };
+    seen.generation = passed.map_or(0, |passed| passed.generation);
     if is_write {
         let may_lack_room = seen.receipts().len() + 1 >= Seen::MAX_OF_A_CLIENT
             || group.is_some_and(|group| receipts.has_unlisted_formers(group));
@@ -54,8 +55,8 @@ pub(super) fn first_row_of(write: &Op) -> Op {
 /// Returns the keys of which an answer tells. A scan often asks up to its depot's end, and if all of that counted, every group
 /// with some of the depot's past would be a former group of its newest keys.
 fn keys_answered(op: &Op, outcome: &Outcome) -> Option<Fences> {
-    match (op, outcome) {
-        (Op::Scan(Scan { from, to, reverse, .. }), Outcome::Page(Page { cursor: Some(cursor), .. })) => {
+    match (op.scan(), outcome) {
+        (Some(Scan { from, to, reverse, .. }), Outcome::Page(Page { cursor: Some(cursor), .. })) => {
             Some(if *reverse { Fences::new(cursor, to.as_deref()) } else { Fences::new(from, Some(cursor)) })
         }
         _ => op.keys(),
@@ -153,6 +154,7 @@ fn a_receipt_follows_a_range_whose_route_has_been_evicted() {
     let peer = router.connections.introduce(&"a".into());
     let (connection, later) = (router.connections.id(peer), Time::ZERO + std::time::Duration::from_secs(9));
     let route = |low: u32, group| Route {
+        neighbours: Vec::new(),
         fences: Fences::new(&low.to_be_bytes(), Some(&(low + 1).to_be_bytes())),
         group: GroupId(group),
         leader: "a".into(),

@@ -4,11 +4,11 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Reading, Run, Stamp};
 
 use crate::Time;
-use crate::client::clock_sample::{ClockSamples, Destination};
+use crate::base::deadline::{ClockSamples, Destination};
 use crate::client::connections::Peer;
 
-const FIRST: Destination = (Peer(0), None);
-const OTHER: Destination = (Peer(1), None);
+const FIRST: Destination<Peer> = (Peer(0), None);
+const OTHER: Destination<Peer> = (Peer(1), None);
 
 fn at(millis: u64) -> Time {
     Time::from_micros(1000 * millis)
@@ -19,7 +19,7 @@ fn reading(run: u64, stamp: u64) -> Reading {
 }
 
 /// Returns the samples of a router which heard at time 0 that run 1 showed 10,000.
-fn clocks() -> ClockSamples {
+fn clocks() -> ClockSamples<Peer> {
     let mut clocks = ClockSamples::default();
     clocks.hear(at(0), reading(1, 10_000), Some((FIRST, at(0))));
     clocks

@@ -34,8 +34,13 @@ impl Client {
         self.now = self.now + Duration::from_millis(1500);
         let (router, now) = (&mut self.router, self.now);
         router.submit(now, op, now + Duration::from_secs(1), ());
-        let route =
-            Route { fences: Fences::all(), group: receipt.group, leader: "a".into(), replicas: Vec::new() };
+        let route = Route {
+            neighbours: Vec::new(),
+            fences: Fences::all(),
+            group: receipt.group,
+            leader: "a".into(),
+            replicas: Vec::new(),
+        };
         let (mut requests, mut presented, mut effects) = (0, BTreeSet::new(), Vec::new());
         loop {
             router.poll(now, &mut effects);

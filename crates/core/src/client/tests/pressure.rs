@@ -149,6 +149,7 @@ impl Rig {
                 let queue_millis = if self.reports_queue { queued_ms as u16 } else { 0 };
                 let route = std::mem::take(&mut self.teaches_route).then(|| {
                     Box::new(Route {
+                        neighbours: Vec::new(),
                         fences: Fences::all(),
                         group: GroupId(1),
                         leader: "m:1".into(),

@@ -37,6 +37,19 @@ fn a_queued_dial_is_the_only_one() {
 }
 
 #[test]
+fn a_client_that_has_waited_for_one_connection_lets_others_have_theirs_before_it_makes_a_second() {
+    let mut world = World::new(1, 3, 1);
+    world.handshake_queues = (0..3).map(|machine| (machine, 1000)).collect();
+    assert!(world.run(get("a")).is_ok());
+    let mut dials_after = |ms| {
+        world.pass(ms);
+        assert!(world.run(get("a")).is_ok());
+        world.dials
+    };
+    assert_eq!([900, 1200].map(&mut dials_after), [1, 2]);
+}
+
+#[test]
 fn a_queued_dial_outlives_one_that_hangs() {
     let mut world = disconnected();
     world.handshake_queues = (0..3).map(|machine| (machine, 3000)).collect();

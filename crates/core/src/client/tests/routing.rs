@@ -24,6 +24,22 @@ fn a_move_of_the_edge_costs_one_forward() {
     assert_eq!([(); 4].map(|()| world.run(get("a")).completion.hops), [2, 1, 1, 1]);
 }
 
+/// Its first machine and its leader are connected, and a third leads the keys just behind its edge.
+#[test]
+fn a_scanner_dials_a_third_machine_for_its_writes_but_not_for_a_spell_of_reads() {
+    for (op, dials) in [(get("0"), 0), (put("0"), 1)] {
+        let mut world = World::new(1, 5, 1);
+        world.lower_keys = Some(("a", GroupId(2), 1));
+        assert!((0..10).all(|_| world.run(put("a")).is_ok()));
+        world.dials = 0;
+        for _ in 0..10 {
+            assert!([put("a"), op.clone(), put("a")].map(|op| world.run(op).is_ok()) == [true; 3]);
+            world.pass(150);
+        }
+        assert_eq!(world.dials, dials);
+    }
+}
+
 #[test]
 fn a_closed_connection_moves_its_requests_at_once() {
     // With either survivor as the new leader, one run learns of it by a route and the other by its absence.

@@ -53,6 +53,8 @@ pub struct World {
     pub moods: Vec<Mood>,
     pub group: GroupId,
     pub leader: usize,
+    /// If set, another group has the keys below this one, and that machine leads it.
+    pub lower_keys: Option<(&'static str, GroupId, usize)>,
     pub stamps: bool,
     pub on_probation: Option<usize>,
     /// The machines that are proxies. While there are any, nobody sends a route.
@@ -117,6 +119,7 @@ impl World {
             moods: vec![Mood::Serves(1); machines],
             group: GroupId(1),
             leader: 0,
+            lower_keys: None,
             stamps: true,
             on_probation: None,
             proxies: Vec::new(),
@@ -315,13 +318,20 @@ impl World {
         let mut response = Response::plain(request.id, outcome);
         response.on_probation = self.on_probation == Some(machine);
         response.stamp = self.stamps.then_some(Stamp(clock));
-        let knows_way = request.group.is_some() && (machine == self.leader || request.any_replica);
+        let (fences, group, leader) = match self.lower_keys {
+            Some((border, group, leader)) if matches!(request.op.point(), Some(Point::At(key)) if key < border.as_bytes()) => {
+                (Fences::new(b"", Some(border.as_bytes())), group, leader)
+            }
+            lower => (Fences::new(lower.map_or("", |it| it.0).as_bytes(), None), self.group, self.leader),
+        };
+        let knows_way = request.group.is_some() && (machine == leader || request.any_replica);
         if failure.is_none() && self.proxies.is_empty() && !knows_way {
-            response.forwards = u32::from(machine != self.leader);
+            response.forwards = u32::from(machine != leader);
             response.route = Some(Box::new(Route {
-                fences: Fences::all(),
-                group: self.group,
-                leader: self.leader.to_string().into(),
+                neighbours: Vec::new(),
+                fences,
+                group,
+                leader: leader.to_string().into(),
                 replicas: (0..self.moods.len().min(3)).map(|m| m.to_string().into()).collect(),
             }));
         }

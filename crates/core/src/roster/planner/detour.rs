@@ -14,7 +14,7 @@ pub fn find(layout: &Layout<'_>, roster: &Roster) -> Option<[Move; 2]> {
     let takers = layout.takers();
     takers.iter().filter(|&&new| layout.is_below_limit(new)).find_map(|&new| {
         let shuts_out = |&&old: &&MachineId| {
-            layout.seats(old) > layout.seats(new) + 1
+            layout.has_gap(old, new)
                 && layout.groups_of(old).iter().all(|&group| !layout.may_join(new, group))
         };
         roster.machines.keys().filter(shuts_out).find_map(|&old| {
@@ -32,6 +32,8 @@ fn give(layout: &Layout<'_>, roster: &Roster, old: MachineId, new: MachineId) ->
         let mates = Vec::from_iter(members.iter().copied().filter(|&member| member != old));
         !members.iter().any(|&member| roster.is_missing(member))
             && layout.may_join(new, group)
+            && layout.has_room_for(new, group)
+            && layout.keeps_disks_even(old, new, group)
             && layout.crowding(new, &mates) <= layout.crowding(old, &mates)
     };
     let group = layout.groups_of(old).iter().copied().find(is_fit)?;

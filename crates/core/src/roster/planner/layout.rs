@@ -7,7 +7,7 @@ use rightlink_tree::GroupId;
 use super::shares::Zone;
 use super::{Move, shares};
 use crate::base::planted::planted;
-use crate::roster::{Domain, Domains, REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
+use crate::roster::{Domain, Domains, REPLICAS, ROSTER_REPLICAS, Room, Roster, Size, Stage, is_roster_group};
 use crate::{Format, MachineId};
 
 /// A machine that is receiving this many replicas is offered no more for the sake of an improvement.
@@ -17,13 +17,18 @@ const ZONES_TRIED: usize = 8;
 const HOSTS_TRIED_IN_A_ZONE: usize = 3;
 const MACHINES_TRIED_ON_A_HOST: usize = 3;
 
+/// A machine has room for a replica that would take it to at most this percentage of its capacity.
+const ROOMY_PERCENT: u64 = 85;
+/// Beyond this it gives seats away. The gap keeps them from going to and fro.
+const OVERFULL_PERCENT: u64 = 92;
+/// Up to this it takes a seat for the sake of even work, even from a machine that is less full.
+const NEARLY_EMPTY_PERCENT: u64 = 25;
+
 /// The roster's seats, indexed by machine as well as by group. The roster's own group holds no data, so its seats count
 /// toward no machine's load.
 pub struct Layout<'a> {
     roster: &'a Roster,
     machines: BTreeMap<MachineId, Machine>,
-    /// The most seats that one machine of each zone should have.
-    limits: Vec<usize>,
     /// Enough zones are up that none need hold a majority of a group.
     can_spread: bool,
     /// The same holds of hosts.
@@ -37,8 +42,11 @@ pub struct Layout<'a> {
 }
 
 struct Machine {
-    /// An index into the limits.
     zone: usize,
+    /// Seats are given in proportion to this.
+    weight: usize,
+    /// The most seats that it should have.
+    limit: usize,
     /// The same number for all the machines on a host, if the cluster has three hosts or more. Otherwise each has its own.
     host: MachineId,
     /// The same number for all the shards of a node.
@@ -46,6 +54,9 @@ struct Machine {
     is_first_shard: bool,
     is_usable: bool,
     room: Room,
+    capacity: Size,
+    /// What its replicas take. Those that it is giving up count until they are gone.
+    held: Size,
     groups: Vec<GroupId>,
     arrivals: usize,
     /// It has an arrival that is likely to end, since no member of its group is missing.
@@ -53,11 +64,18 @@ struct Machine {
 }
 
 impl Machine {
-    fn has_room(&self) -> bool {
-        self.room.takes_replicas()
+    /// Orders machines by how much one more seat would add to the sum of each one's seats squared, over its weight.
+    fn cost_of_a_seat(&self) -> usize {
+        // Every weight divides this.
+        const SCALE: usize = 720_720;
+        (2 * self.groups.len() + 1) * (SCALE / self.weight)
     }
 
-    /// If it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
+    fn percent_used(&self) -> u64 {
+        self.held.percent_of(self.capacity).larger_part()
+    }
+
+    /// If it has said in format 9 that it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
     /// still to come is taken to be as large as its average one.
     fn percent_used_with_another(&self) -> Option<u64> {
         let Room::LittleMemory { percent_used } = self.room else { return None };
@@ -78,8 +96,9 @@ impl<'a> Layout<'a> {
             let zone = *numbers.entry(domains.zone(entry)).or_insert(zones.len());
             zones.resize(numbers.len(), Zone::default());
             let is_usable = roster.may_seat(id);
-            zones[zone].staying += usize::from(!entry.draining);
-            zones[zone].usable += usize::from(is_usable);
+            let weight = shares::weight(roster.scale_of(id));
+            zones[zone].staying += if entry.draining { 0 } else { weight };
+            zones[zone].usable += if is_usable { weight } else { 0 };
             let (node, is_first_shard) = (*nodes.entry(entry.node()).or_insert(id), entry.is_first_shard());
             let host = match domains.host(entry) {
                 host @ Domain::Host(_) if has_hosts => *hosts.entry(host).or_insert(id),
@@ -89,11 +108,16 @@ impl<'a> Layout<'a> {
                 id,
                 Machine {
                     zone,
+                    weight,
+                    limit: 0,
                     host,
                     node,
                     is_first_shard,
                     is_usable,
                     room: entry.room,
+                    // One that has yet to report takes only empty groups. Before format 10, all count as empty.
+                    capacity: entry.ext.capacity.unwrap_or_default(),
+                    held: Size::default(),
                     groups: Vec::new(),
                     arrivals: 0,
                     is_receiving: false,
@@ -101,6 +125,9 @@ impl<'a> Layout<'a> {
             );
         }
         for (group, entry) in roster.tree_groups() {
+            for holder in entry.holders() {
+                machines.entry(holder).and_modify(|machine| machine.held = machine.held + entry.ext.size);
+            }
             for member in &entry.members {
                 let machine =
                     machines.get_mut(member).expect("a machine is removed only once it has no seat");
@@ -111,7 +138,11 @@ impl<'a> Layout<'a> {
                 }
             }
         }
-        let limits = shares::seat_limits(&zones, roster.tree_groups().count());
+        let (groups, mut limits) = (roster.tree_groups().count(), BTreeMap::new());
+        for Machine { zone, weight, limit, .. } in machines.values_mut() {
+            *limit =
+                limits.entry(*weight).or_insert_with(|| shares::seat_limits(&zones, groups, *weight))[*zone];
+        }
         let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
         let moving = moving.map(|(&group, _)| group).collect();
         let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
@@ -120,7 +151,6 @@ impl<'a> Layout<'a> {
         Layout {
             roster,
             machines,
-            limits,
             can_spread,
             can_spread_over_hosts,
             is_strict,
@@ -150,18 +180,35 @@ impl<'a> Layout<'a> {
         self.machines[&machine].groups.len()
     }
 
+    /// Orders machines by their seats, in proportion to their weights.
+    pub fn load(&self, machine: MachineId) -> usize {
+        self.machines[&machine].cost_of_a_seat()
+    }
+
+    /// Whether the two machines' seats would be more in proportion if `old` gave one to `new`.
+    pub fn has_gap(&self, old: MachineId, new: MachineId) -> bool {
+        let (old, new) = (&self.machines[&old], &self.machines[&new]);
+        (2 * old.groups.len()).saturating_sub(1) * new.weight > (2 * new.groups.len() + 1) * old.weight
+    }
+
+    /// Whether `new` would be nearly empty with a replica of `group`, or no fuller than `old` is.
+    pub fn keeps_disks_even(&self, old: MachineId, new: MachineId, group: GroupId) -> bool {
+        self.percent_with(new, group).larger_part()
+            <= self.machines[&old].percent_used().max(NEARLY_EMPTY_PERCENT)
+    }
+
     pub fn groups_of(&self, machine: MachineId) -> &[GroupId] {
         &self.machines[&machine].groups
     }
 
     pub fn is_below_limit(&self, machine: MachineId) -> bool {
-        self.seats(machine) < self.limits[self.machines[&machine].zone]
+        self.seats(machine) < self.machines[&machine].limit
     }
 
     /// How far over its limit `machine` would be with a seat in `group`.
     pub fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
-        let Machine { zone, groups, .. } = &self.machines[&machine];
-        if is_roster_group(group) { 0 } else { (groups.len() + 1).saturating_sub(self.limits[*zone]) }
+        let Machine { limit, groups, .. } = &self.machines[&machine];
+        if is_roster_group(group) { 0 } else { (groups.len() + 1).saturating_sub(*limit) }
     }
 
     /// Whether an improvement may give `machine` a seat beyond its limit. It is given one such
@@ -177,17 +224,41 @@ impl<'a> Layout<'a> {
         self.is_strict && room == Room::Enough && !is_receiving
     }
 
-    /// The machines that are beyond their limits and short of room, with their groups.
+    /// The machines that should give up a seat for lack of room, with their groups.
     pub fn overdrawn(&self) -> Vec<(MachineId, Vec<GroupId>)> {
         let is_overdrawn = |machine: &Machine| {
-            machine.is_usable && !machine.has_room() && machine.groups.len() > self.limits[machine.zone]
+            let is_short = !machine.room.takes_replicas() && machine.groups.len() > machine.limit;
+            let is_measured = machine.capacity != Size::default();
+            machine.is_usable && (is_short || (is_measured && machine.percent_used() > OVERFULL_PERCENT))
         };
         let overdrawn = self.machines.iter().filter(|(_, machine)| is_overdrawn(machine));
         overdrawn.map(|(&id, machine)| (id, machine.groups.clone())).collect()
     }
 
-    pub fn has_room(&self, machine: MachineId) -> bool {
-        self.machines[&machine].has_room()
+    pub fn is_beyond_limit(&self, machine: MachineId) -> bool {
+        self.seats(machine) > self.machines[&machine].limit
+    }
+
+    /// Returns how full the machine would be with a replica of `group`.
+    fn percent_with(&self, id: MachineId, group: GroupId) -> Size {
+        let (machine, entry) = (&self.machines[&id], &self.roster.groups[&group]);
+        let added = if entry.leaving().contains(&id) { Size::default() } else { entry.ext.size };
+        (machine.held + added).percent_of(machine.capacity)
+    }
+
+    /// Whether the machine could take a replica of `group`, and would still have room to spare.
+    pub fn has_room_for(&self, machine: MachineId, group: GroupId) -> bool {
+        self.machines[&machine].room.takes_replicas()
+            && self.percent_with(machine, group).larger_part() <= ROOMY_PERCENT
+    }
+
+    /// Whether some machine that may join `group` has room for it.
+    pub fn has_room_outside(&self, group: GroupId) -> bool {
+        let members = self.members(group);
+        let is_outside =
+            |machine: &Machine| members.iter().all(|member| self.machines[member].node != machine.node);
+        let mut others = self.machines.iter().filter(|(_, machine)| machine.is_usable && is_outside(machine));
+        others.any(|(&id, _)| self.has_room_for(id, group))
     }
 
     /// Whether `machine` may have a seat in `group`. Its node must have no other, not even one that is being given up,
@@ -264,8 +335,8 @@ impl<'a> Layout<'a> {
     /// new pairs of machines that share a group, since two failures stop a range only in such a pair. But a machine with
     /// ample room goes beyond its limit if that avoids [forbidden crowding](Layout::forbidden_crowding).
     ///
-    /// Room is judged by a machine's largest replica, and with a margin. So if none has it, the seat goes to a machine
-    /// whose memory would hold an average replica. Failing that, a group that lacks a copy takes the machine with the most
+    /// Room is judged with a margin. So if none has it, the seat goes to a machine that would just hold
+    /// the replica. Failing that, a group that lacks a copy takes the machine with the most
     /// memory left, although that may stop the puts of all its groups: the data comes first. A full disk would hold no
     /// copy, so it is offered only a new seat, whose group may be very small.
     pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
@@ -279,25 +350,27 @@ impl<'a> Layout<'a> {
         let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
         let usable =
             || self.machines.iter().filter(|&(&id, machine)| machine.is_usable && self.may_join(id, group));
-        let candidates = || usable().filter(|(_, machine)| machine.has_room() || !needs_room);
+        let candidates = || usable().filter(|&(&id, _)| !needs_room || self.has_room_for(id, group));
         let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
         let spreads = lacks_a_copy && needs_room && self.roster.format() >= Format::V8;
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
-            let fit = (self.excess_with(id, group), self.crowding(id, &mates), !machine.has_room());
+            let fit = (self.excess_with(id, group), self.crowding(id, &mates), !self.has_room_for(id, group));
             let has_copy = entry.leaving().contains(&id);
             let copies_under_way = if spreads { machine.arrivals } else { 0 };
             (
                 fit,
                 !has_copy,
                 copies_under_way,
-                machine.groups.len(),
+                machine.cost_of_a_seat(),
                 self.strangers(id, mates.iter().copied(), group),
             )
         };
-        let by_memory = || {
+        let without_margin = || {
             let ranked = usable().filter_map(|(&id, machine)| {
-                let (percent, has_copy) =
-                    (machine.percent_used_with_another()?, entry.leaving().contains(&id));
+                let then = self.percent_with(id, group);
+                let fits_disk = machine.room.takes_replicas() && then.disk <= 100;
+                let percent = machine.percent_used_with_another().or(fits_disk.then(|| then.larger_part()))?;
+                let has_copy = entry.leaving().contains(&id);
                 let excess = if has_copy { 0 } else { percent.saturating_sub(100) };
                 (excess == 0 || lacks_a_copy)
                     .then(|| (excess, self.crowding(id, &mates), !has_copy, percent, id))
@@ -306,7 +379,7 @@ impl<'a> Layout<'a> {
         };
         let last_resort = || usable().filter(|_| old.is_none()).min_by_key(rank).map(|(&id, _)| id);
         let Some((&usual, _)) = candidates().min_by_key(rank) else {
-            return by_memory().or_else(last_resort).map(|machine| (machine, false));
+            return without_margin().or_else(last_resort).map(|machine| (machine, false));
         };
         let crowding = |id| self.forbidden_crowding(id, &mates);
         let usual_crowding = crowding(usual);
@@ -331,10 +404,13 @@ impl<'a> Layout<'a> {
 
     fn least_loaded(&self, is_free: impl Fn(MachineId, &Machine) -> bool) -> Vec<MachineId> {
         let may_take = |&(&id, machine): &(&MachineId, &Machine)| {
-            machine.is_usable && machine.has_room() && is_free(id, machine)
+            machine.is_usable
+                && machine.room.takes_replicas()
+                && machine.percent_used() < ROOMY_PERCENT
+                && is_free(id, machine)
         };
         let mut takers: Vec<_> = self.machines.iter().filter(may_take).collect();
-        takers.sort_by_key(|(_, machine)| machine.groups.len());
+        takers.sort_by_key(|(_, machine)| machine.cost_of_a_seat());
         let mut tried = BTreeMap::<usize, BTreeMap<MachineId, usize>>::new();
         takers.retain(|(_, machine)| {
             if tried.len() == ZONES_TRIED && !tried.contains_key(&machine.zone) {
@@ -374,6 +450,10 @@ impl<'a> Layout<'a> {
                 old.groups.retain(|&other| other != group);
             }
             if let Some(new) = new.and_then(|id| self.machines.get_mut(&id)) {
+                let entry = &self.roster.groups[&group];
+                if !planned.new.is_some_and(|id| entry.leaving().contains(&id)) {
+                    new.held = new.held + entry.ext.size;
+                }
                 new.groups.push(group);
                 (new.arrivals, new.is_receiving) = (new.arrivals + 1, true);
             }

@@ -9,11 +9,11 @@
 //! 1. A group that has too few members or too many, or whose new member has died before it got a copy.
 //! 2. A member that its group has given up on. The groups that can bear the fewest further failures come first.
 //! 3. A member that is being drained.
-//! 4. A machine that has seats beyond its limit, and has run short of room.
+//! 4. A machine that has run short of room.
 //! 5. From format 10 on, a group with two members in one zone or on one host, although three of those are up and have room.
-//! 6. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
-//!    sums without raising the first, so such moves come to an end. They go beyond a machine's limit only while it has
-//!    ample room. From format 9 on, a gap that no one move can narrow may take a [`detour`].
+//! 6. A move that spreads a group over more zones, or brings two machines' seats into proportion with their disks. Each lowers one of two
+//!    sums without raising the first, so such moves come to an end. None takes a machine near its capacity.
+//!    From format 9 on, a gap that no one move can narrow may take a [`detour`].
 
 mod detour;
 mod layout;
@@ -69,6 +69,10 @@ pub fn plan(roster: &Roster) -> Vec<Move> {
 /// Whether some machine could take the seat of `member`.
 pub fn has_successor(roster: &Roster, group: GroupId, member: MachineId) -> bool {
     Layout::of(roster).successor(group, Some(member)).is_some()
+}
+
+pub fn has_room_outside(roster: &Roster, group: GroupId) -> bool {
+    roster.groups.contains_key(&group) && Layout::of(roster).has_room_outside(group)
 }
 
 fn complete_groups(layout: &mut Layout<'_>, roster: &Roster) {
@@ -131,7 +135,7 @@ fn vacate(layout: &mut Layout<'_>, roster: &Roster) {
 }
 
 /// A machine that fills up is replaced in all its groups, and one that runs out of memory stops their puts. So before that,
-/// it gives up the seats that are beyond its limit, one at a time, even to a zone that has a member already. This does
+/// it gives up seats, one at a time. Those beyond its limit may even go to a zone that has a member already. This does
 /// not wait for an outage or a drain to end, since those last for as long as any group has no majority.
 fn relieve(layout: &mut Layout<'_>, roster: &Roster) {
     for (old, groups) in layout.overdrawn() {
@@ -143,7 +147,11 @@ fn relieve(layout: &mut Layout<'_>, roster: &Roster) {
         let movable = groups.into_iter().filter(|&group| is_at_rest(group) && is_whole(group));
         let relief = movable.filter_map(|group| Some((group, layout.successor(group, Some(old))?))).find(
             |&(group, new)| {
-                layout.has_room(new)
+                let members = layout.members(group);
+                let mates = Vec::from_iter(members.iter().copied().filter(|&member| member != old));
+                layout.has_room_for(new, group)
+                    && (layout.is_beyond_limit(old)
+                        || layout.forbidden_crowding(new, &mates) <= layout.forbidden_crowding(old, &mates))
                     && (layout.excess_with(new, group) == 0 || layout.may_exceed_limit_to_spread(new))
             },
         );
@@ -178,8 +186,11 @@ fn spread(layout: &mut Layout<'_>, roster: &Roster) {
                 let gain = layout
                     .forbidden_crowding(old, &mates)
                     .saturating_sub(layout.forbidden_crowding(new, &mates));
-                if gain > 0 && layout.may_join(new, group) {
-                    moves.push((Reverse(gain), layout.seats(new), Reverse(layout.seats(old)), old, new));
+                if gain > 0
+                    && layout.may_join(new, group)
+                    && (is_roster_group(group) || layout.has_room_for(new, group))
+                {
+                    moves.push((Reverse(gain), layout.load(new), Reverse(layout.load(old)), old, new));
                 }
             }
         }
@@ -204,12 +215,12 @@ fn improve(layout: &mut Layout<'_>, roster: &Roster) {
 /// Finds a seat for the least loaded machine that can be given one to advantage.
 fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
     let takers = layout.takers();
-    let fewest = layout.seats(*takers.first()?);
+    let emptiest = *takers.first()?;
     let mut offered = Vec::new();
     for (&group, GroupEntry { members, .. }) in &roster.groups {
         if !layout.is_moving(group) && !members.iter().any(|&member| roster.is_missing(member)) {
             let is_ill_placed =
-                |&old: &MachineId| layout.seats(old) > fewest + 1 || layout.crowding(old, members) > 0;
+                |&old: &MachineId| layout.has_gap(old, emptiest) || layout.crowding(old, members) > 0;
             offered.extend(members.iter().copied().filter(is_ill_placed).map(|old| (group, old)));
         }
     }
@@ -219,14 +230,17 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
             let mates = || members.iter().copied().filter(move |&member| member != old);
             let crowding_then = layout.crowding(new, members) - layout.crowding(new, &[old]);
             let spread_gained = layout.crowding(old, members).checked_sub(crowding_then)?;
-            let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
+            let narrows_a_gap = !is_roster_group(group)
+                && layout.has_gap(old, new)
+                && layout.keeps_disks_even(old, new, group);
             let fits = layout.excess_with(new, group) == 0 || layout.may_exceed_limit(new);
-            ((narrows_a_gap || spread_gained > 0) && fits && layout.may_join(new, group)).then(|| {
+            let is_wanted = (narrows_a_gap || spread_gained > 0) && fits;
+            (is_wanted && layout.may_join(new, group) && layout.has_room_for(new, group)).then(|| {
                 let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
                 (
                     Reverse(spread_gained),
                     strangers(new) - strangers(old),
-                    Reverse(layout.seats(old)),
+                    Reverse(layout.load(old)),
                     group,
                     old,
                 )

@@ -1,20 +1,28 @@
 //! How many seats a machine may be given.
 //!
-//! Zones hold seats in proportion to their machines, except that with three zones or more, none holds more than one seat
+//! Zones hold seats in proportion to their machines' [weights](weight), except that with three zones or more, none holds more than one seat
 //! of each group. So the machines of a small zone may have to hold more than others.
 //!
 //! A zone's missing machines count toward its part until they are drained. Were that not so, the loss of one of three
 //! large zones would hand all of its seats to any lone machine in a fourth, such as one whose zone is misspelt.
 //! The exception is a loss that any other zone can make up for by at most doubling its part.
 //!
-//! These limits go by numbers alone. Where they would leave a zone with a majority, the planner goes beyond them on
-//! machines that say that they have the room.
+//! Where these limits would leave a zone with a majority, the planner goes beyond them on machines that have the room.
 
 use std::cmp::Reverse;
 
 use crate::roster::REPLICAS;
 
-/// How many machines a zone has.
+/// The weight of a machine with the usual disk. Others have between a quarter of that and four times as much, so that
+/// every machine has work to do, and none has dozens of groups to run.
+const USUAL_WEIGHT: usize = 4;
+
+/// Returns the weight of a machine that has this [scale](crate::roster::Roster::scale_of).
+pub fn weight(scale: f64) -> usize {
+    ((USUAL_WEIGHT as f64 / scale).round() as usize).clamp(1, 4 * USUAL_WEIGHT)
+}
+
+/// The weight of a zone's machines.
 #[derive(Clone, Copy, Default)]
 pub struct Zone {
     /// Those that are not being drained.
@@ -23,11 +31,11 @@ pub struct Zone {
     pub usable: usize,
 }
 
-/// For each zone, one and a half times the fair share of one of its usable machines. That share is the machine's part of
+/// For each zone, one and a half times the fair share of one of its usable machines that has this weight. That share is the machine's part of
 /// what its zone should hold, and at least its part of all the seats.
-pub fn seat_limits(zones: &[Zone], groups: usize) -> Vec<usize> {
+pub fn seat_limits(zones: &[Zone], groups: usize, weight: usize) -> Vec<usize> {
     let limit = |seats: usize, machines: usize| {
-        let machines = machines.max(1);
+        let (seats, machines) = (seats * weight, machines.max(weight));
         (3 * seats / (2 * machines)).max(seats.div_ceil(machines))
     };
     let mut seats_left = groups * REPLICAS;

@@ -93,6 +93,10 @@ impl IndexFile {
         self.space.hole_bytes()
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.space.end() - self.hole_bytes()
+    }
+
     /// Returns the bytes that were written to `place`, and restores them in a copy that has lost them. Fails with
     /// [`DiskError::Corrupt`] only if both copies could be read and both are wrong.
     pub fn read(&self, place: Place) -> Result<Vec<u8>> {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use super::spread::{MESSAGE_BYTES, ask_for_entries};
 use super::trail::{BUCKETS, bucket_of};
 use crate::audit::AuditEntry;
-use crate::env::Env;
+use crate::env::{Context, Env, Network, Storage};
 use crate::persist::LogRecord;
 use crate::storage::LogSeq;
 use crate::{Format, MachineId, Time, codec};
@@ -52,8 +52,8 @@ impl CatchUp {
         CatchUp::default()
     }
 
-    pub fn is_pending(&self, env: &Env) -> bool {
-        self.ends_with.is_none_or(|batch| batch > env.storage.log.synced())
+    pub fn is_pending(&self, storage: &Storage) -> bool {
+        self.ends_with.is_none_or(|batch| batch > storage.log.synced())
     }
 
     /// Returns the machines that may have the only copy of an entry which this disk has lost.
@@ -83,7 +83,7 @@ impl CatchUp {
     }
 
     /// Returns the first source that is not silent. It keeps pinging those before it, except the ones that the roster knows to be away.
-    fn next_source(&self, env: &mut Env) -> Option<MachineId> {
+    fn next_source(&self, env: &mut Network) -> Option<MachineId> {
         let (mut next, mut ahead) = (None, 0);
         for &source in &self.left {
             let is_silent = env.peers.is_unresponsive(env.now, source);
@@ -145,14 +145,14 @@ fn note_loss(has_lost_entries: bool, env: &mut Env) {
 }
 
 /// Returns the machines of all other nodes. Each machine begins with those after itself, so that they do not all ask the same.
-fn all_sources(env: &Env) -> Vec<MachineId> {
+fn all_sources(env: &Context) -> Vec<MachineId> {
     let machines = &env.roster.machines;
     let in_turn = machines.range(env.me..).chain(machines.range(..env.me)).map(|(&id, _)| id);
     in_turn.filter(|&id| !env.roster.share_a_node(id, env.me)).collect()
 }
 
 /// Returns a few machines of other nodes that are not missing, if there are any.
-pub fn near_sources(env: &Env) -> Vec<MachineId> {
+pub fn near_sources(env: &Network) -> Vec<MachineId> {
     let roster = &env.roster;
     let will_do = |id: &MachineId| {
         roster.machines.get(id).is_some_and(|entry| !entry.missing) && !roster.share_a_node(*id, env.me)

@@ -13,7 +13,7 @@ use crate::admin::AdminRequest;
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
 use crate::base::places::Places;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::Message;
 use crate::message::audit::AuditMessage;
 use crate::storage::LogSeq;
@@ -114,7 +114,7 @@ impl Gate {
     }
 
     /// Notes that a machine has synced an entry.
-    pub fn handle_stored(&mut self, holder: MachineId, id: EntryId, env: &Env) {
+    pub fn handle_stored(&mut self, holder: MachineId, id: EntryId, env: &Context) {
         self.pending.entry(id).and_modify(|pending| pending.note_holder(holder, env));
     }
 
@@ -152,7 +152,7 @@ impl Gate {
 }
 
 impl Pending {
-    fn note_holder(&mut self, holder: MachineId, env: &Env) {
+    fn note_holder(&mut self, holder: MachineId, env: &Context) {
         if !self.holders.iter().any(|&known| env.roster.share_a_node(known, holder)) {
             self.holders.push(holder);
         }
@@ -190,10 +190,10 @@ impl Pending {
         None
     }
 
-    fn offer(&mut self, partners: &[MachineId], env: &mut Env) {
+    fn offer(&mut self, partners: &[MachineId], env: &mut Network) {
         let mut machines = BTreeSet::from_iter(partners.iter().copied());
         if self.offers > 0 && !partners.is_empty() {
-            let all = env.roster.machines.keys().copied().filter(|&machine| machine != env.me);
+            let all = env.cx.roster.machines.keys().copied().filter(|&machine| machine != env.cx.me);
             machines.extend(env.rng.choose_multiple(all, WIDENING.1));
         }
         for machine in machines {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::catch_up::near_sources;
 use super::trail::BUCKETS;
 use crate::audit::EntryId;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::message::Message;
 use crate::message::audit::AuditMessage;
 use crate::{MachineId, Start, Time};
@@ -49,7 +49,7 @@ impl HandOver {
         env.audit.digest() != 0 && (!self.is_done || self.has_just_returned(leaderless, env))
     }
 
-    fn has_just_returned(&self, leaderless: usize, env: &Env) -> bool {
+    fn has_just_returned(&self, leaderless: usize, env: &Context) -> bool {
         env.now - self.last_tick.0 >= PAUSE || leaderless < self.last_tick.1
     }
 
@@ -82,7 +82,7 @@ impl HandOver {
         self.attempt =
             Some(Attempt { heir, start: None, unsent: Vec::new(), unconfirmed: BTreeSet::new(), until });
         // A digest that differs from its own makes it describe its buckets.
-        env.send(heir, Message::Audit(AuditMessage::Digest(!env.audit.digest())));
+        env.net.send(heir, Message::Audit(AuditMessage::Digest(!env.audit.digest())));
     }
 
     fn patience(&self) -> Duration {

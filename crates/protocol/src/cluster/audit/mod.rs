@@ -27,7 +27,7 @@ pub use self::gate::{Gate, Reach};
 pub use self::spread::Spread;
 pub use self::trail::AuditTrail;
 use crate::audit::{Act, AuditEntry, EntryId, RequestKey};
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::persist::LogRecord;
 use crate::persist::Purpose;
 use crate::state::Erasure;
@@ -65,7 +65,7 @@ fn store(entry: &AuditEntry, env: &mut Env) -> Option<LogSeq> {
 
 /// Returns the machines to which this one gives its entries. They are its neighbours in the overlay, except that the
 /// next machine in the roster stands in for one that is missing. So the live machines always form a ring.
-fn partners(env: &Env) -> Vec<MachineId> {
+fn partners(env: &Network) -> Vec<MachineId> {
     let machines = &env.roster.machines;
     let stand_in = |&neighbour: &MachineId| {
         let mut next = machines.range(neighbour..).chain(machines);

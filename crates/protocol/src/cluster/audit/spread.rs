@@ -11,7 +11,7 @@ use super::hand_over::HandOver;
 use super::trail::BUCKETS;
 use super::{Gate, partners, store};
 use crate::audit::{AuditEntry, EntryId};
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::message::Message;
 use crate::message::audit::AuditMessage;
 use crate::storage::LogSeq;
@@ -53,14 +53,14 @@ impl Spread {
     }
 
     /// Says whether this machine may still lack entries that others had when it started.
-    pub fn is_catching_up(&self, env: &Env) -> bool {
-        self.catch_up.is_pending(env)
+    pub fn is_catching_up(&self, storage: &Storage) -> bool {
+        self.catch_up.is_pending(storage)
     }
 
     /// So many of the machine's replicas are `leaderless`.
     pub fn tick(&mut self, leaderless: usize, env: &mut Env) {
         self.catch_up.advance(env);
-        self.hand_over.tick(leaderless, self.catch_up.is_pending(env), env);
+        self.hand_over.tick(leaderless, self.catch_up.is_pending(&env.storage), env);
         let has_changed = self.digest != env.audit.digest();
         let is_due = has_changed || self.untold > 0 || (self.digest != 0 && env.now >= self.due_at);
         if !is_due {

@@ -17,6 +17,8 @@ const HUNG: Duration = Duration::from_secs(5);
 const HUNG_STORE: Duration = Duration::from_secs(30);
 /// A peer's disk counts as slow from this delay on. A disk that is no slower than three times this is never accused.
 const SLOW_COMPANY: Duration = Duration::from_millis(7);
+/// No company excuses a delay of this much and so many times its own. Requests would time out before the averages had spoken.
+const INEXCUSABLE: (Duration, u32) = (Duration::from_secs(1), 20);
 /// The span of [`Company`]'s averages, and for how long one must stand out.
 const AVERAGED: Duration = Duration::from_secs(5);
 
@@ -79,7 +81,9 @@ impl Company {
         (self.own, self.others) = (averaged(self.own, own), averaged(self.others, others));
         let stands_out = self.own > latency_limit(self.others, 1.0);
         self.stands_out_since = stands_out.then(|| self.stands_out_since.unwrap_or(now));
-        self.is_excused = others.max(self.others) >= SLOW_COMPANY
+        let others = others.max(self.others);
+        self.is_excused = others >= SLOW_COMPANY
+            && own < INEXCUSABLE.0.max(INEXCUSABLE.1 * others)
             && self.stands_out_since.is_none_or(|since| now - since < AVERAGED);
     }
 
@@ -143,4 +147,14 @@ impl DiskMonitor {
             fails_reads.then_some(Symptom::FailingReads)
         }
     }
+}
+
+#[test]
+fn disks_that_are_a_little_slow_do_not_excuse_one_that_has_stopped() {
+    let is_excused = |own_ms, others_ms| {
+        let mut company = Company::default();
+        company.tick(Time::ZERO, Duration::from_millis(own_ms), Duration::from_millis(others_ms));
+        company.excuses()
+    };
+    assert!(is_excused(500, 12) && is_excused(1500, 200) && !is_excused(1500, 12));
 }

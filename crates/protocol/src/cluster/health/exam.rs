@@ -1,4 +1,4 @@
-//! The exam with which a term of probation ends.
+//! The exam with which a term of probation ends. A machine that [suspects its link](super::suspicion) takes that part at once.
 //!
 //! A thin link or a slow disk looks sound once the load has left it, and would get that load back. So the machine tries both, and
 //! serves another term if either stands out.
@@ -9,10 +9,9 @@
 use std::time::Duration;
 
 use super::judge::latency_limit;
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::message::Message;
 use crate::message::heartbeat::Ballast;
-use crate::persist::LogRecord;
 use crate::{MachineId, Symptom, Time};
 
 const FIRST_BYTES: usize = 8 << 10;
@@ -21,8 +20,8 @@ const GROWTH: usize = 4;
 const MOST_BYTES: usize = 512 << 10;
 /// If the others need this long, more would disturb them.
 const LONGEST_REFERENCE: Duration = Duration::from_millis(40);
-/// One late round may have met a busy moment.
-const FAILURES_THAT_COUNT: u32 = 2;
+/// Ballast that has not come back after this long is lost.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// One machine's exam.
 pub struct Exam {
@@ -34,12 +33,21 @@ pub struct Exam {
     /// How long the helpers took with this size. While it is `None`, the ballast is between them.
     reference: Option<Duration>,
     failures: u32,
+    most_failures: u32,
 }
 
 impl Exam {
-    pub fn begin(peers: Vec<MachineId>, env: &mut Env) -> Exam {
+    /// Begins an exam that is failed by so many late rounds in a row.
+    pub fn begin(peers: Vec<MachineId>, most_failures: u32, env: &mut Env) -> Exam {
         let helpers = env.rng.choose_multiple(peers, 2).try_into().ok();
-        let mut exam = Exam { helpers, bytes: FIRST_BYTES, sent: (0, env.now), reference: None, failures: 0 };
+        let mut exam = Exam {
+            helpers,
+            bytes: FIRST_BYTES,
+            sent: (0, env.now),
+            reference: None,
+            failures: 0,
+            most_failures,
+        };
         exam.send(env);
         exam
     }
@@ -69,21 +77,27 @@ impl Exam {
             }
             Some(_) => (self.bytes, self.failures) = (GROWTH * self.bytes, 0),
         }
-        self.helpers.take_if(|_| self.failures >= FAILURES_THAT_COUNT);
+        self.helpers.take_if(|_| self.failures >= self.most_failures);
         self.send(env);
     }
 
+    pub fn is_under_way(&self, now: Time) -> bool {
+        self.helpers.is_some() && now - self.sent.1 < PATIENCE
+    }
+
+    pub fn finds_link_thin(&self) -> bool {
+        self.failures >= self.most_failures
+    }
+
     /// Gives the log something to sync, if it has nothing.
-    pub fn tick(&self, env: &mut Env) {
-        if env.storage.log.unsynced_bytes() == 0 && !env.storage.log.room.is_low() {
-            env.storage.log.append(&LogRecord::Nothing);
-        }
+    pub fn tick(&self, storage: &mut Storage) {
+        storage.log.sync_if_idle();
     }
 
     /// Returns what has failed, given how long a sync of its peers usually takes.
     pub fn verdict(&self, usual_sync_time: Option<Duration>, env: &Env) -> Option<Symptom> {
         let is_late = |reference| env.now - self.sent.1 > latency_limit(reference, 1.0);
-        if self.failures + u32::from(self.reference.is_some_and(is_late)) >= FAILURES_THAT_COUNT {
+        if self.failures + u32::from(self.reference.is_some_and(is_late)) >= self.most_failures {
             return Some(Symptom::ThinLink);
         }
         let is_slow = |usual| env.storage.log.sync_time(env.now) > latency_limit(usual, 1.0);

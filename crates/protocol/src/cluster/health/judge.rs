@@ -49,7 +49,7 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 const BUSY: f32 = 0.5;
 /// So many of its turns can go into its latency: one before it reads a heartbeat, one before the echo leaves, and one before it
 /// learns of a sync.
-const TURNS_EXCUSED: u32 = 3;
+pub const TURNS_EXCUSED: u32 = 3;
 /// One accuser is not enough, since the fault may lie in the link between the two.
 const FEWEST_ACCUSERS: usize = 2;
 /// A peer is forgotten once this machine has sent it no heartbeat for this long, since they no longer share a group.

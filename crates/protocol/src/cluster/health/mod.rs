@@ -11,6 +11,7 @@
 //! | [`loss`] | finds the one peer whose link loses packets |
 //! | [`probation`] | keeps it from leading for a while after each conviction |
 //! | [`exam`] | tries its link and its disk before that ends |
+//! | [`suspicion`] | has it try its link at once, if all its round trips have grown |
 //!
 //! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
 //! replaced. No answer to a client depends on it.
@@ -21,6 +22,7 @@ mod exam;
 mod judge;
 mod loss;
 mod probation;
+mod suspicion;
 
 use std::time::Duration;
 
@@ -30,9 +32,10 @@ use self::exam::Exam;
 use self::judge::Judge;
 use self::loss::Losses;
 use self::probation::Probation;
+use self::suspicion::Suspicion;
 use crate::base::condition::{Condition, Symptom};
 use crate::cluster::peers::Peers;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::Message;
 use crate::message::heartbeat::{Ballast, CpuUse, MachineHeartbeat, Segments, SelfReport};
 use crate::storage::WatermarkPlace;
@@ -44,14 +47,16 @@ const NOTABLE_DELAY: Duration = Duration::from_millis(20);
 const LINK_FORGOTTEN: Duration = Duration::from_secs(2);
 /// The exam begins and ends so long before the end of a term.
 const EXAM: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(1));
+/// So many late rounds in a row fail an exam. One may have met a busy moment, and nobody has accused a machine that only suspects itself.
+const FAILURES_TO_EXTEND: u32 = 2;
+const FAILURES_TO_CONVICT: u32 = 4;
 
 /// What this machine knows of its own state and of its peers' latency.
 #[derive(Default)]
 pub struct Health {
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
-    /// How much more the disk can take before it counts as full.
-    pub headroom_bytes: Option<u64>,
+    pub space: Option<crate::storage::DiskSpace>,
     pub watermark: WatermarkPlace,
     /// The operator has said that the watermark is never restored together with the data.
     pub trusts_watermark: bool,
@@ -65,6 +70,7 @@ pub struct Health {
     judge: Judge,
     losses: Losses,
     probation: Probation,
+    suspicion: Suspicion,
     exam: Option<Exam>,
     /// What makes it slow, if its peers found it so at the last tick.
     slowness: Option<Symptom>,
@@ -104,23 +110,50 @@ impl Health {
     }
 
     /// Sends the pings that are due.
-    pub fn poll(env: &mut Env) {
+    pub fn poll(env: &mut Network) {
         let again_at = env.health.losses.poll(env.now, |peer| env.peers.send(peer, Message::Ping));
         env.wake_at(again_at);
     }
 
-    /// Holds the exam when the machine's term of probation is about to end. Call it at each tick.
-    pub fn examine(env: &mut Env) {
-        let remaining = env.health.probation(env.now).map(|(_, remaining)| remaining);
+    /// Holds the exam when the machine's term of probation is about to end, or it suspects its link. Call it at each tick. Returns whether
+    /// a term has begun.
+    pub fn examine(env: &mut Env) -> bool {
         let exam = env.health.exam.take();
-        let Some(remaining) = remaining.filter(|&left| left <= EXAM.0 && env.format() >= Format::V10) else {
-            return;
-        };
+        match env.health.probation(env.now) {
+            _ if env.format() < Format::V10 => {}
+            None => return Health::examine_on_suspicion(exam, env),
+            Some((_, remaining)) if remaining <= EXAM.0 => {
+                Health::examine_before_release(exam, remaining, env)
+            }
+            Some(_) => {}
+        }
+        false
+    }
+
+    fn examine_on_suspicion(exam: Option<Exam>, env: &mut Env) -> bool {
+        let (now, net) = (env.now, &mut env.net);
+        let peers = Vec::from_iter(net.health.judge.disk_delays(now, &net.peers).map(|(peer, _)| peer));
+        let shortest = peers.iter().map(|&peer| net.health.round_trip(peer)).min().filter(|it| !it.is_zero());
+        let is_strained = net.health.cpu.is_contended() || net.cx.is_crowded;
+        let own_delay = judge::TURNS_EXCUSED * net.load.utilization.typical_turn();
+        let is_due = net.health.suspicion.tick(now, shortest, own_delay, is_strained);
+        match exam {
+            Some(exam) if exam.finds_link_thin() => {
+                return env.health.probation.impose(Symptom::ThinLink, now);
+            }
+            Some(exam) => env.health.exam = Some(exam).filter(|exam| exam.is_under_way(now)),
+            None if is_due => env.health.exam = Some(Exam::begin(peers, FAILURES_TO_CONVICT, env)),
+            None => {}
+        }
+        false
+    }
+
+    fn examine_before_release(exam: Option<Exam>, remaining: Duration, env: &mut Env) {
         let mut peers = Vec::from_iter(env.health.judge.disk_delays(env.now, &env.peers));
         if remaining > EXAM.1 {
-            let exam =
-                exam.unwrap_or_else(|| Exam::begin(peers.iter().map(|&(peer, _)| peer).collect(), env));
-            exam.tick(env);
+            let peers = peers.iter().map(|&(peer, _)| peer).collect();
+            let exam = exam.unwrap_or_else(|| Exam::begin(peers, FAILURES_TO_EXTEND, env));
+            exam.tick(&mut env.storage);
             env.health.exam = Some(exam);
         } else if let Some(exam) = exam {
             peers.sort_by_key(|&(_, delay)| delay);

@@ -81,18 +81,20 @@ impl Alarms {
 
     /// Ends the alarms that are over, and asks one machine for its roster if a client has just named a later recovery.
     pub fn tick(env: &mut Env) {
-        let (alarms, known) = (&mut env.identity.alarms, env.roster.recoveries());
-        let is_recent = |raised: Time| env.now - raised < REPORTED_FOR;
+        let (alarms, known) = (&mut env.identity.alarms, env.net.cx.roster.recoveries());
+        let is_recent = |raised: Time| env.net.cx.now - raised < REPORTED_FOR;
         alarms.rolled_back.retain(|_, raised| is_recent(*raised));
         alarms.unproven_rollbacks.retain(|_, raised| is_recent(*raised));
         alarms.missed_recovery.take_if(|missed| missed.recovery <= known || !is_recent(missed.raised_at));
         if let Some(missed) = &mut alarms.missed_recovery {
-            let (began, nonce) = *missed.inquiry.get_or_insert_with(|| (env.now, Start(env.rng.u64(..))));
-            missed.is_reported |= env.now - began >= INQUIRY_TIMEOUT + env.peers.lenience();
-            env.send(env.me, QuorumMessage::Ask(nonce).into());
+            let (began, nonce) =
+                *missed.inquiry.get_or_insert_with(|| (env.net.cx.now, Start(env.net.rng.u64(..))));
+            missed.is_reported |= env.net.cx.now - began >= INQUIRY_TIMEOUT + env.net.peers.lenience();
+            env.net.send(env.me, QuorumMessage::Ask(nonce).into());
         }
         if std::mem::take(&mut env.identity.alarms.wants_roster)
-            && let Some(&machine) = env.rng.choice(env.roster.machines.keys()).filter(|&&id| id != env.me)
+            && let Some(&machine) =
+                env.net.rng.choice(env.net.cx.roster.machines.keys()).filter(|&&id| id != env.me)
         {
             Gossiper::tell_edition(machine, env);
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::gossip::Gossiper;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::quorum::QuorumMessage;
 use crate::{MachineId, Start, Time};
 
@@ -30,7 +30,7 @@ pub struct Collectors {
 
 impl Collectors {
     /// Sends the question, whose verdict will repeat `asker`.
-    pub fn ask(&mut self, asker: Start, has_timed_out: bool, env: &mut Env) {
+    pub fn ask(&mut self, asker: Start, has_timed_out: bool, env: &mut Network) {
         // An empty disk begins with the roster that admitted its machine, which may be older than any electorate. Gossip replaces it.
         let Some(electorate) = env.roster.electorate() else { return };
         let electors = Vec::from_iter(electorate.machines());
@@ -50,7 +50,7 @@ impl Collectors {
     }
 
     /// Returns the first few collectors that have answered lately. If those are too few, it adds a candidate.
-    fn choose(&mut self, mut order: Vec<MachineId>, has_timed_out: bool, env: &Env) -> Vec<MachineId> {
+    fn choose(&mut self, mut order: Vec<MachineId>, has_timed_out: bool, env: &Network) -> Vec<MachineId> {
         let wanted = if has_timed_out { COLLECTORS_AFTER_TIMEOUT } else { 1 };
         // Machines with neighbouring numbers often fail together.
         order.sort_by_cached_key(|machine| xxh3_64(&machine.0.to_le_bytes()));

@@ -34,14 +34,15 @@ struct Question {
 impl MajorityLease {
     /// Begins a question in each period, and repeats it until it is answered.
     pub fn tick(env: &mut Env) {
-        let (lease, period) = (&mut env.identity.majority_lease, env.clock.read(env.now).0 / PERIOD_MS);
+        let (lease, period) =
+            (&mut env.identity.majority_lease, env.net.cx.clock.read(env.net.cx.now).0 / PERIOD_MS);
         // The first period is left to the restart check.
         if lease.period.replace(period).is_some_and(|last| last != period) {
-            let (asker, since) = (Start(env.rng.u64(..)), (env.now, env.time_of_day));
+            let (asker, since) = (Start(env.net.rng.u64(..)), (env.net.cx.now, env.net.cx.time_of_day));
             lease.question =
-                Some(Question { asker, since, ask_at: env.now, collectors: Collectors::default() });
+                Some(Question { asker, since, ask_at: env.net.cx.now, collectors: Collectors::default() });
         }
-        if let Some(mut question) = lease.question.take_if(|question| env.now >= question.ask_at) {
+        if let Some(mut question) = lease.question.take_if(|question| env.net.cx.now >= question.ask_at) {
             question.ask_at = env.now + REPEAT;
             question.collectors.ask(question.asker, env.now - question.since.0 >= TIMEOUT, env);
             env.identity.majority_lease.question = Some(question);
@@ -56,8 +57,8 @@ impl MajorityLease {
         else {
             return;
         };
-        question.collectors.note_verdict(from, env.now);
-        if verdict.epoch == env.roster.epoch() && verdict.shortfall.is_none() {
+        question.collectors.note_verdict(from, env.net.cx.now);
+        if verdict.epoch == env.net.cx.roster.epoch() && verdict.shortfall.is_none() {
             (lease.renewed_at, lease.question) = (Some(question.since), None);
         }
     }

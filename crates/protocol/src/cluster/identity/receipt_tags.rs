@@ -3,6 +3,7 @@
 //! A refusal never depends on a tag, which only decides between the alarm and a lesser one. A receipt has room for a short tag,
 //! so each caller gets one guess: once it has presented a wrong tag, its word raises only the lesser alarm here.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
@@ -26,6 +27,8 @@ pub struct ReceiptTags {
     /// The driver's key, for a cluster that has yet to have one.
     pub spare_key: Option<ReceiptKey>,
     guesses: BTreeMap<Holder, Guesses>,
+    /// All the answers to one entry or one round have the same receipt.
+    last_tagged: Cell<Option<((ReceiptKey, Receipt), Receipt)>>,
 }
 
 /// What one party and the callers behind it have presented.
@@ -49,7 +52,11 @@ impl ReceiptTags {
     /// Returns the receipt as a client is given it. Without a key it still has the tagged form, so that a later one is greater.
     #[inline]
     pub fn tag(&self, receipt: Receipt, roster: &Roster) -> Receipt {
-        self.key(roster).map_or_else(|| receipt.with_tag(0), |key| key.tag(receipt))
+        let Some(key) = self.key(roster) else { return receipt.with_tag(0) };
+        let known = self.last_tagged.get().filter(|&(of, _)| of == (key, receipt));
+        let (_, tagged) = known.unwrap_or_else(|| ((key, receipt), key.tag(receipt)));
+        self.last_tagged.set(Some(((key, receipt), tagged)));
+        tagged
     }
 
     /// Says whether the cluster has given all these receipts of `group`. Without a key nothing shows that.
@@ -82,16 +89,16 @@ impl ReceiptTags {
     /// The first machine that is not missing gives the key. So a cluster that goes back to images without one takes the same
     /// again, and still knows the receipts that it has lost.
     pub fn tick(env: &mut Env) {
-        let (tags, roster) = (&mut env.identity.receipt_tags, &env.roster);
+        let (tags, roster) = (&mut env.identity.receipt_tags, &env.net.cx.roster);
         tags.last_key = tags.key(roster);
         let giver = || roster.machines.iter().find(|(_, entry)| !entry.missing).map(|(&id, _)| id);
         if roster.receipt_key().is_none()
-            && (roster.is_receipt_key_withheld() || giver() == Some(env.me))
+            && (roster.is_receipt_key_withheld() || giver() == Some(env.net.cx.me))
             && roster.recovery().is_none()
             && !roster.is_unfinished_fork()
             && let Some(key) = tags.last_key.or(tags.spare_key)
         {
-            env.hand_in(Change::OfferReceiptKey { key, lacked_in: roster.edition });
+            env.net.hand_in(Change::OfferReceiptKey { key, lacked_in: roster.edition });
         }
     }
 

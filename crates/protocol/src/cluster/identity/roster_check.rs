@@ -109,18 +109,18 @@ impl RosterCheck {
     /// Ends the check if it can, and otherwise asks the collectors again when that is due.
     pub fn poll(env: &mut Env) {
         let check = &mut env.identity.roster_check;
-        check.has_timed_out |= env.now - check.started_at >= TIMEOUT + env.peers.lenience();
+        check.has_timed_out |= env.net.cx.now - check.started_at >= TIMEOUT + env.net.peers.lenience();
         if !check.is_pending {
             return;
         }
         let has_passed = check.confirmation.as_ref().is_some_and(|confirmed| {
-            confirmed.edition <= env.roster.edition && env.roster.has_epoch(confirmed.epoch)
+            confirmed.edition <= env.net.cx.roster.edition && env.net.cx.roster.has_epoch(confirmed.epoch)
         });
         if has_passed {
             (check.is_pending, env.heartbeat_now) = (false, true);
             Elector::end_suspicion(env);
-        } else if env.now >= check.ask_at {
-            check.ask_at = env.now + REPEAT;
+        } else if env.net.cx.now >= check.ask_at {
+            check.ask_at = env.net.cx.now + REPEAT;
             let (mut collectors, has_timed_out) =
                 (std::mem::take(&mut check.collectors), check.has_timed_out);
             collectors.ask(env.start, has_timed_out, env);
@@ -131,20 +131,20 @@ impl RosterCheck {
     /// Takes a collector's reply. One to an earlier start may be from before a recovery.
     pub fn handle_verdict(from: MachineId, verdict: Verdict, env: &mut Env) {
         let check = &mut env.identity.roster_check;
-        if verdict.asker != env.start {
+        if verdict.asker != env.net.cx.start {
             MajorityLease::handle_verdict(from, &verdict, env);
             return env.identity.alarms.handle_verdict(&verdict, env.now);
         }
-        check.collectors.note_verdict(from, env.now);
+        check.collectors.note_verdict(from, env.net.cx.now);
         // That collector has polled an earlier list of electors. It is asked again, and fetches this roster meanwhile.
-        if verdict.edition < env.roster.epoch().edition() {
+        if verdict.edition < env.net.cx.roster.epoch().edition() {
             return;
         }
         if verdict.shortfall.is_some() {
             check.shortfall = verdict.shortfall;
         } else {
-            if from != env.me {
-                env.moments |= Moment::RoundShared;
+            if from != env.net.cx.me {
+                env.net.moments |= Moment::RoundShared;
             }
             check.confirmation = Some(verdict);
         }

@@ -113,24 +113,26 @@ impl Rounds {
     pub fn poll(env: &mut Env) {
         if std::mem::take(&mut env.identity.rounds.has_news) {
             Rounds::judge_reads(env);
-            env.identity.rounds.judge_write(env.now, &env.roster);
+            env.identity.rounds.judge_write(env.net.cx.now, &env.net.cx.roster);
         }
         let rounds = &env.identity.rounds;
         if env.now < rounds.awaits_syncs_until || !rounds.reads.is_empty() {
             if env.now >= rounds.step_at {
                 Rounds::step(env);
             }
-            env.wake_at(env.identity.rounds.step_at);
+            env.net.wake_at(env.identity.rounds.step_at);
         }
     }
 
     fn step(env: &mut Env) {
-        let (rounds, roster) = (&mut env.identity.rounds, &*env.roster);
-        (rounds.number, rounds.step_at) = (rounds.number + 1, env.now + STEP);
-        rounds.reads.retain(|_, read| env.now - read.asked_at < QUESTION_LIFE + env.peers.lenience());
+        let (rounds, roster) = (&mut env.identity.rounds, &*env.net.cx.roster);
+        (rounds.number, rounds.step_at) = (rounds.number + 1, env.net.cx.now + STEP);
+        rounds
+            .reads
+            .retain(|_, read| env.net.cx.now - read.asked_at < QUESTION_LIFE + env.net.peers.lenience());
         let newest_read = rounds.reads.values().map(|read| read.first_round).max();
         let write =
-            (env.now < rounds.awaits_syncs_until).then(|| rounds.second_round_of(roster).unwrap_or(0));
+            (env.net.cx.now < rounds.awaits_syncs_until).then(|| rounds.second_round_of(roster).unwrap_or(0));
         // A suspect is asked again, since it may have been vouched for.
         let is_lacking = |&(&machine, &id): &(&MachineId, &ElectorId)| {
             newest_read
@@ -144,7 +146,7 @@ impl Rounds {
         polled.dedup();
         polled.truncate(POLLED_PER_STEP);
         rounds.last_polled = polled.last().copied();
-        let round = RoundId { collector: env.start, number: rounds.number };
+        let round = RoundId { collector: env.net.cx.start, number: rounds.number };
         polled.into_iter().for_each(|machine| env.send(machine, QuorumMessage::Poll(round).into()));
     }
 
@@ -158,7 +160,7 @@ impl Rounds {
 
     /// Confirms each read that has its quorum, and tells the others that have just asked what is lacking.
     fn judge_reads(env: &mut Env) {
-        let (rounds, roster) = (&mut env.identity.rounds, &*env.roster);
+        let (rounds, roster) = (&mut env.identity.rounds, &*env.net.cx.roster);
         let (mut reads, mut by_round) = (std::mem::take(&mut rounds.reads), BTreeMap::new());
         reads.retain(|&(machine, asker), read| {
             let shortfall = by_round.entry(read.first_round).or_insert_with(|| {
@@ -166,7 +168,7 @@ impl Rounds {
             });
             if std::mem::take(&mut read.is_owed_reply) || shortfall.is_none() {
                 let (edition, epoch, shortfall) = (roster.edition, roster.epoch(), shortfall.clone());
-                env.peers.send(
+                env.net.peers.send(
                     machine,
                     QuorumMessage::Verdict(Verdict { asker, edition, epoch, shortfall }).into(),
                 );
@@ -191,7 +193,7 @@ impl Rounds {
                 None => Gossiper::tell_edition(from, env),
             },
             QuorumMessage::Answer(answer) | QuorumMessage::AnswerOfSuspect(answer)
-                if answer.round.collector == env.start =>
+                if answer.round.collector == env.net.cx.start =>
             {
                 let is_suspect = matches!(message, QuorumMessage::AnswerOfSuspect(_));
                 rounds.answers.insert(from, (answer, Standing::of_answer(is_suspect)));
@@ -206,9 +208,10 @@ impl Rounds {
                 let first_round = if planted!(OldAnswersCount) { 0 } else { rounds.number + 1 };
                 let first_round =
                     rounds.reads.get(&(from, asker)).map_or(first_round, |read| read.first_round);
-                rounds
-                    .reads
-                    .insert((from, asker), Read { first_round, asked_at: env.now, is_owed_reply: true });
+                rounds.reads.insert(
+                    (from, asker),
+                    Read { first_round, asked_at: env.net.cx.now, is_owed_reply: true },
+                );
                 rounds.has_news = true;
             }
             QuorumMessage::Verdict(verdict) => RosterCheck::handle_verdict(from, verdict, env),

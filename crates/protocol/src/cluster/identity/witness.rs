@@ -91,13 +91,14 @@ impl Witness {
     fn remind(env: &mut Env) {
         let may_remind = !env.identity.roster_check.is_pending() && !planted!(WitnessRestartsInSilence);
         let witness = &mut env.identity.witness;
-        if !may_remind || env.now < witness.may_remind_at {
+        if !may_remind || env.net.cx.now < witness.may_remind_at {
             return;
         }
-        witness.may_remind_at = env.now + REMIND_EVERY;
-        let is_own = |&group: &GroupId| witnesses_of(group, &env.roster).contains(&env.me);
-        let unheard =
-            witness.unheard.get_or_insert_with(|| env.roster.groups.keys().copied().filter(is_own).collect());
+        witness.may_remind_at = env.net.cx.now + REMIND_EVERY;
+        let is_own = |&group: &GroupId| witnesses_of(group, &env.net.cx.roster).contains(&env.net.cx.me);
+        let unheard = witness
+            .unheard
+            .get_or_insert_with(|| env.net.cx.roster.groups.keys().copied().filter(is_own).collect());
         for group in unheard.clone() {
             let held = ReceiptMessage::Held(env.start, env.identity.witness.held.get(&group).copied());
             for member in env.roster.members_of(group).to_vec() {
@@ -109,11 +110,14 @@ impl Witness {
     /// Logs the receipts if they have changed, without those of groups that are gone. A full log keeps its room for writes.
     fn log(env: &mut Env) {
         let (witness, log) = (&mut env.identity.witness, &mut env.storage.log);
-        if witness.is_unlogged && env.now >= witness.may_log_at && !log.room.is_low() && !env.health.disk_full
+        if witness.is_unlogged
+            && env.net.cx.now >= witness.may_log_at
+            && !log.room.is_low()
+            && !env.net.health.disk_full
         {
-            witness.held.retain(|&group, _| !env.roster.has_removed_group(group));
+            witness.held.retain(|&group, _| !env.net.cx.roster.has_removed_group(group));
             log.append(&LogRecord::Receipts(witness.held.clone()));
-            (witness.is_unlogged, witness.may_log_at) = (false, env.now + LOG_EVERY);
+            (witness.is_unlogged, witness.may_log_at) = (false, env.net.cx.now + LOG_EVERY);
         }
     }
 

@@ -6,8 +6,12 @@ use crate::Limits;
 use crate::message::load::Load;
 use crate::roster::Roster;
 
-/// Fullness, as a multiple of the mean: at which edges should leave, and beyond which cold data moves.
-const FILLED: f32 = 1.05;
+/// Edges should leave a machine that is ahead of the mean by this share of it, or of what it [will be](super::Allowance). Machines then
+/// fall about as far behind before their next turn.
+pub const SHARE: f32 = 0.035;
+/// A machine's lead counts down to so many times that share behind the mean.
+const MOST_LAG: f32 = 3.0;
+/// Fullness, as a multiple of the mean, beyond which cold data moves.
 const OVERFULL: f32 = 1.15;
 const UNDERFULL: f32 = 0.8;
 /// Machines with less than this fullness and less than one run do not wait for their turn with the edges, which may be
@@ -23,6 +27,8 @@ pub struct Fullness {
     /// The mean over the known groups.
     mean: f32,
     slack_bytes: f32,
+    /// See [`Allowance`](super::Allowance).
+    allowance: f32,
     /// Machines with fewer bytes than this count as empty.
     empty_bytes: f32,
     /// A difference in bytes that will pass without any data being copied.
@@ -41,11 +47,17 @@ impl Fullness {
         let mean = mean_of(|load| load.fullness);
         Fullness {
             mean,
+            allowance: 0.0,
             busy_rate: limits.busy_rate(),
             empty_bytes: (EMPTY * mean).min(limits.run_bytes as f32),
             slack_bytes: (SLACK_LEAVES * leaf.bytes.min(leaf.records.saturating_mul(128))) as f32,
             passing_bytes: one_stay.max(OUTGROWN_IN.as_secs_f32() * mean_of(|load| load.burden.growth)),
         }
+    }
+
+    /// Lets machines be so many bytes from the mean.
+    pub fn allowing(self, allowance: f32) -> Fullness {
+        Fullness { allowance, passing_bytes: self.passing_bytes.max(allowance), ..self }
     }
 
     /// Returns the bytes of the group's fullest machine, as a multiple of the mean.
@@ -58,9 +70,24 @@ impl Fullness {
         load.fullest - self.mean
     }
 
-    /// Returns whether any of the group's machines has had its share of data.
-    pub fn is_filled(&self, load: &Load) -> bool {
-        load.fullest > FILLED * self.mean + self.slack_bytes
+    /// Returns how far the group's fullest machine is ahead of the mean, as a share of how far it may be. The less that is, the longer
+    /// edges could stay there. In a young cluster, whose edges do not stay long anyway, it is zero.
+    pub fn lead(&self, load: &Load) -> f32 {
+        if self.allowance > 0.0 {
+            (self.excess_bytes(load) / self.margin()).clamp(-MOST_LAG, 1.0)
+        } else {
+            0.0
+        }
+    }
+
+    /// Returns whether any of the group's machines has had its share of data. One that `is_short_of_room` has no allowance.
+    pub fn is_filled(&self, load: &Load, is_short_of_room: bool) -> bool {
+        self.excess_bytes(load)
+            > self.slack_bytes + if is_short_of_room { SHARE * self.mean } else { self.margin() }
+    }
+
+    fn margin(&self) -> f32 {
+        self.allowance.max(SHARE * self.mean)
     }
 
     /// Returns the size of the largest run that even empty machines should be offered. They would refuse one above the mean.
@@ -70,7 +97,7 @@ impl Fullness {
 
     /// Returns whether `receiver` should take so many bytes of cold data from `giver`.
     pub fn calls_for_copy(&self, giver: &Load, receiver: &Load, bytes: f32) -> bool {
-        let (slack, after) = (self.slack_bytes + self.passing_bytes, receiver.fullness + bytes);
+        let (slack, after) = (self.slack_bytes + self.passing_bytes, receiver.fullness_with(bytes));
         let overfull = giver.fullness > OVERFULL * self.mean + slack && after < self.mean;
         let lowest = (UNDERFULL * self.mean - self.passing_bytes).max(self.empty_bytes);
         // A copy holds up the giver's requests, so a busy one leaves it to others to fill empty machines.

@@ -134,6 +134,12 @@ impl LoadMeter {
         now < self.backlog_until
     }
 
+    /// Returns whether the queue is half way to that. This ends as soon as it has been short for a while.
+    pub fn is_queueing(&self, now: Time, limits: &Limits) -> bool {
+        let (at, excess) = self.queued;
+        excess > limits.balance_window / 4 && now - at < limits.balance_window
+    }
+
     /// Returns whether the machine is so near its limit that a move would hold requests up. On shared cores its turns grow long
     /// well before its queue does.
     pub fn is_strained(&self, now: Time) -> bool {

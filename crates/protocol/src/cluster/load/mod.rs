@@ -4,18 +4,21 @@
 //! The groups that have right edges are few, and show how fast disks fill, so their reports are passed on and
 //! kept before the others. Of the rest, a sample is enough to give the mean fullness and some idle groups to choose from.
 
+mod allowance;
 mod fullness;
 pub(crate) mod gauge;
 pub(crate) mod offload;
 pub mod phases;
 pub(crate) mod planner;
 pub(crate) mod session_memory;
+pub(crate) mod utilization;
 
 use std::collections::BTreeMap;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
+pub use self::allowance::Allowance;
 pub use self::fullness::Fullness;
 pub use self::gauge::LoadMeter;
 use crate::MachineId;

@@ -21,7 +21,7 @@ const FALL: u8 = 2;
 /// The first rise waits for this many readings, which is about a second. That gives the balancer the time to spread a
 /// sudden load over more leaders. Scanners that dialed followers meanwhile would add their handshakes to the overload.
 const GRACE_READINGS: u8 = 4;
-/// A read that a follower has passed to its leader is answered within this time, unless more follow it.
+/// Answers say for this long that a follower has lagged. That outlasts a forwarded read, and the gap between two heartbeats.
 const LAG_SHOWS: Duration = Duration::from_millis(200);
 
 /// The percentage of its clients that this machine asks to read from followers.

@@ -30,6 +30,8 @@ pub struct Phases {
     /// The work of the present poll, in bytes of the log.
     work_bytes: usize,
     was_long: bool,
+    /// The work of the present turn, with the taking in of its requests.
+    turn_bytes: usize,
 }
 
 impl Phases {
@@ -46,8 +48,18 @@ impl Phases {
     }
 
     pub fn end_poll(&mut self, limits: &Limits) {
+        self.turn_bytes += self.work_bytes;
         self.was_long = std::mem::take(&mut self.work_bytes) > limits.apply_bytes / LONG_WORK_DIVISOR;
         self.present = if self.present == Phase::Messages { Phase::Work } else { Phase::Everything };
+    }
+
+    /// Returns the work of a turn that has ended.
+    pub fn end_turn(&mut self) -> usize {
+        std::mem::take(&mut self.turn_bytes)
+    }
+
+    pub fn note_request(&mut self) {
+        self.turn_bytes += READ_BYTES;
     }
 
     pub fn note_applied(&mut self, bytes: usize) {

@@ -8,7 +8,7 @@ use super::roll_call::RollCall;
 use crate::admin::AdminReply;
 use crate::base::planted::planted;
 use crate::cluster::identity::elector::Elector;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid};
 use crate::machine::replicas::Replicas;
@@ -44,7 +44,7 @@ impl ElectorateUpkeep {
 
     /// Whether every group of this node has gone on without the computer that this one `replaces`. In format 9 that must remain an
     /// elector until then. It could otherwise miss the recovery that gives its group up, and serve it again beside one rollback.
-    fn are_own_groups_led(&mut self, replaces: bool, env: &mut Env) -> bool {
+    fn are_own_groups_led(&mut self, replaces: bool, env: &mut Network) -> bool {
         let (me, roster) = (env.me, env.roster.clone());
         let is_own =
             |entry: &GroupEntry| entry.holders().any(|holder| roster.first_shard_of(holder) == Some(me));
@@ -52,14 +52,14 @@ impl ElectorateUpkeep {
     }
 
     fn next_step(&mut self, env: &mut Env) -> Option<ElectorateChange> {
-        let (roster, electorate) = (&*env.roster, env.roster.electorate()?);
+        let (roster, electorate) = (&*env.net.cx.roster, env.net.cx.roster.electorate()?);
         let epoch = roster.epoch();
         if self.leading_in.0 != epoch {
             self.leading_in = (epoch, env.now);
         }
         let has_waited = env.now - self.leading_in.1 >= PATIENCE + env.peers.lenience();
         if electorate.is_joint() || electorate.laggards().next().is_some() {
-            env.identity.rounds.await_syncs(env.now);
+            env.identity.rounds.await_syncs(env.net.cx.now);
             if let Some(step) = progress(has_waited, env) {
                 if matches!(step, ElectorateChange::Complete(..)) {
                     env.moments |= Moment::ElectorateChanged;
@@ -113,7 +113,7 @@ fn enrolment(env: &Env) -> Option<ElectorateChange> {
     is_due.then_some(ElectorateChange::Enrol { machine: env.me, id, replaces })
 }
 
-fn should_be_elector(env: &Env) -> bool {
+fn should_be_elector(env: &Network) -> bool {
     env.health.watermark != WatermarkPlace::Nowhere
         && env.roster.is_first_shard(env.me)
         && !env.roster.vacated_machines().contains(&env.me)
@@ -143,14 +143,14 @@ impl Machine {
 
     /// Answers [`AdminRequest::AwaitQuorum`](crate::admin::AdminRequest::AwaitQuorum).
     pub(crate) fn await_quorum(&mut self, epoch: Epoch) -> Result<Sequel, Outcome> {
-        let (roster, rounds) = (&*self.env.roster, &mut self.env.identity.rounds);
+        let (roster, rounds) = (&*self.env.net.cx.roster, &mut self.env.identity.rounds);
         if !roster.has_epoch(epoch) {
             return Err(Outcome::failed(FailureKind::Busy, "the machine has not heard of the change yet"));
         }
         if !roster.epoch().continues(epoch) {
             return Err(invalid("a recovery has replaced the roster that had the change"));
         }
-        rounds.await_syncs(self.env.now);
+        rounds.await_syncs(self.env.net.cx.now);
         let Some(shortfall) = rounds.shortfall_of_write(roster) else {
             return Ok(Sequel::Reply(AdminReply::Done));
         };

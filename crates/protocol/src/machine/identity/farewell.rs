@@ -8,8 +8,8 @@
 //! records, so it has the roster list it among the [keepers](crate::roster::Roster::keepers), where `status` finds it.
 //!
 //! Nor may it leave before some member's disk has its removal, or a cluster that restarts would wait for it. A peer
-//! [holds the roster back](Gossiper::may_send_roster) until then, but a seed does not. So a machine that has the news from
-//! a seed, or from its own disk, stays until a member has sent it the same roster.
+//! [holds the roster back](Gossiper::may_send_roster) until then, and from format 10 on so does a seed. In format 9, a machine
+//! that has the news from a seed, or from its own disk, stays until a member has sent it the same roster.
 //!
 //! Nobody calls a machine that has said farewell. So it says that only once its next start would finish the erasure unasked.
 
@@ -19,12 +19,12 @@ use std::time::Duration;
 use rightlink_wire::Address;
 
 use crate::cluster::gossip::Gossiper;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::machine::replicas::Replicas;
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::roster::Change;
-use crate::{MachineId, Time};
+use crate::{Format, MachineId, Time};
 
 /// Most of these machines are gone for good, and none is in a hurry.
 const CALL_EVERY: Duration = Duration::from_secs(5);
@@ -37,7 +37,7 @@ pub struct Herald {
 }
 
 impl Herald {
-    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Network) {
         if env.now >= self.call_at && replicas.outlook(env.roster.home(), env) == LeaderStatus::Leading {
             self.call_at = env.now + CALL_EVERY;
             for (machine, address) in env.roster.untold.clone() {
@@ -62,12 +62,12 @@ pub struct Departure {
 
 impl Departure {
     /// Notes that the roster may have come by way of a seed.
-    pub fn doubt_removal(&mut self, env: &Env) {
-        self.awaits_member |= env.roster.untold.contains_key(&env.me);
+    pub fn doubt_removal(&mut self, env: &Context) {
+        self.awaits_member |= env.format() < Format::V10 && env.roster.untold.contains_key(&env.me);
     }
 
     /// Notes that a peer has sent this edition of the roster, which the machine has adopted if it could.
-    pub fn hear_edition(&mut self, from: MachineId, edition: u64, env: &Env) {
+    pub fn hear_edition(&mut self, from: MachineId, edition: u64, env: &Context) {
         if edition == env.roster.edition && env.roster.machines.contains_key(&from) {
             self.awaits_member = false;
         }
@@ -78,12 +78,12 @@ impl Departure {
     }
 
     /// Notes a caller that a recovery overlooked. It is about to stand aside, and cannot speak for itself then.
-    pub fn hear(&mut self, caller: MachineId, address: Option<&Address>, env: &Env) {
+    pub fn hear(&mut self, caller: MachineId, address: Option<&Address>, env: &Context) {
         let address = address.filter(|_| env.roster.has_overlooked_machine(caller));
         self.unreported.extend(address.map(|address| (caller, address.clone())));
     }
 
-    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Network) {
         if env.roster.has_removed_machine(env.me) && !self.has_said_farewell {
             // Its mates can dismiss it only if they know where it is, and the roster no longer says.
             let mut hearers = env.roster.members_of(env.roster.home()).to_vec();
@@ -107,7 +107,7 @@ impl Departure {
     }
 
     /// The machine is about to stop, so its neighbours take the word to the roster. If that is lost, it is called in vain.
-    pub fn bid_farewell(&mut self, env: &mut Env) {
+    pub fn bid_farewell(&mut self, env: &mut Network) {
         if self.may_say_farewell && !std::mem::replace(&mut self.has_said_farewell, true) {
             self.unreported.clear();
             env.overlay

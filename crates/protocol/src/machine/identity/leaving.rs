@@ -127,7 +127,7 @@ impl Machine {
         // A machine that forks alone has nobody to take the time from.
         let reading = self.env.clock.read(self.env.now);
         if self.env.roster.machines.values().filter(|entry| !entry.missing).count() == 1 {
-            self.env.clock.hear(self.env.now, reading);
+            self.env.net.cx.clock.hear(self.env.net.cx.now, reading);
         }
         self.adopt_roster(founded);
         self.env.identity.roster_check.pass_as_founder();

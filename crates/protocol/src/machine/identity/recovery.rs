@@ -6,7 +6,7 @@ use rightlink_wire::{FailureKind, Outcome};
 use crate::Format;
 use crate::admin::{AdminReply, Position};
 use crate::base::identity::history::History;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::machine::Machine;
 use crate::machine::operator::{Sequel, invalid, readable};
 use crate::machine::replicas::Replicas;
@@ -169,7 +169,7 @@ impl Machine {
         }
         // Reading halts it, and a live group cannot dismiss it after that. So it must be reported until the save is finished.
         if !replica.is_halted() && !self.env.roster.has_removed_group(group) {
-            replica.keep(&mut self.env);
+            replica.keep(&mut self.env.storage);
         }
         if replica.awaits_word(&self.env) {
             return Err(invalid(format!(
@@ -181,7 +181,11 @@ impl Machine {
 }
 
 /// Returns the machine's replica of a group that a recovery is about to salvage.
-fn survivor<'a>(group: GroupId, replicas: &'a mut Replicas, env: &Env) -> Result<&'a mut Replica, Outcome> {
+fn survivor<'a>(
+    group: GroupId,
+    replicas: &'a mut Replicas,
+    env: &Context,
+) -> Result<&'a mut Replica, Outcome> {
     let replica = replicas.get_mut(group).filter(|_| env.roster.is_salvaging(group));
     let replica = replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
     if replica.is_halted() { Ok(replica) } else { Err(still_reading()) }
@@ -192,13 +196,17 @@ fn still_reading() -> Outcome {
 }
 
 /// Whether an operator may save or discard the replica. A drained machine cannot know whether any member is left to dismiss it.
-fn is_left_to_operator(replica: &Replica, env: &Env) -> bool {
+fn is_left_to_operator(replica: &Replica, env: &Network) -> bool {
     replica.is_unsalvaged(env) || env.roster.has_removed_machine(env.me)
 }
 
 /// Returns the replica of `group`, unless the group lives on with another history. Its pages are dated by its own log, and
 /// so could not be put in order with those of the other replicas.
-fn replica_to_read<'a>(group: GroupId, replicas: &'a Replicas, env: &Env) -> Result<&'a Replica, Outcome> {
+fn replica_to_read<'a>(
+    group: GroupId,
+    replicas: &'a Replicas,
+    env: &Network,
+) -> Result<&'a Replica, Outcome> {
     let replica = replicas
         .get(group)
         .ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;

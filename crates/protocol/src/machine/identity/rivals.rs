@@ -20,7 +20,7 @@ use rightlink_wire::{Address, FailureKind, Outcome};
 
 use crate::base::raft::Payload;
 use crate::cluster::gossip::Gossiper;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::machine::Machine;
 use crate::message::identity::Descent;
 use crate::message::{Envelope, Message};
@@ -120,7 +120,7 @@ impl Machine {
         let env = &mut self.env;
         if env.roster.knows_run(lineage_head) {
             // The envelope brought the roster. The clock leapt with the recovery, and new writes need stamps from after that.
-            env.clock.hear(env.now, clock);
+            env.net.cx.clock.hear(env.net.cx.now, clock);
         } else if let Some(descent) = self.descent_if_due() {
             self.env.peers.send_to_start(from, from_start, descent);
         }
@@ -145,7 +145,7 @@ impl Machine {
         let is_rival = self.check_for_rival(from, start, theirs);
         let env = &mut self.env;
         if !is_rival && env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
-            env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
+            env.net.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
         }
     }
 
@@ -188,7 +188,7 @@ impl Machine {
     /// Has the node's other shards stand aside with this one, which may never have heard them.
     pub(crate) fn stop_other_shards(&mut self) {
         if self.rivals.told_by.is_some() {
-            let Env { me, roster, peers, .. } = &mut self.env;
+            let Network { cx: Context { me, roster, .. }, peers, .. } = &mut self.env.net;
             for shard in roster.shards_of(*me).filter(|shard| shard != me) {
                 peers.send(shard, Message::StandAside);
             }

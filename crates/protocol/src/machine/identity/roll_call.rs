@@ -14,7 +14,7 @@ use rightlink_tree::GroupId;
 
 use crate::Time;
 use crate::cluster::gossip::Gossiper;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::roster::{GroupEntry, Stage, is_roster_group};
@@ -37,7 +37,12 @@ struct Round {
 
 impl RollCall {
     /// Asks around for as long as it `is_wanted`. Returns whether every group that `matters` has lately shown a leader.
-    pub fn tick(&mut self, is_wanted: bool, matters: impl Fn(&GroupEntry) -> bool, env: &mut Env) -> bool {
+    pub fn tick(
+        &mut self,
+        is_wanted: bool,
+        matters: impl Fn(&GroupEntry) -> bool,
+        env: &mut Network,
+    ) -> bool {
         if !is_wanted {
             self.round = None;
             return false;

@@ -8,24 +8,22 @@ use rightlink_tree::GroupId;
 
 use super::electorate::ElectorateUpkeep;
 use super::farewell::{Departure, Herald};
+use crate::admin::AdminRequest;
 use crate::base::condition::Condition;
 use crate::cluster::identity::majority_lease::MajorityLease;
 use crate::cluster::identity::receipt_tags::ReceiptTags;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::machine::Machine;
-use crate::machine::overload::surplus::Surplus;
 use crate::machine::replicas::Replicas;
+use crate::machine::room::{self, RoomJudge};
 use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
 use crate::replica::Replica;
-use crate::roster::{Change, Description, ReceiptKey, Room, Roster, RosterDelta, Stage};
-use crate::state::Nodes;
-use crate::{MachineId, Moment, Start, Time, TimeOfDay};
+use crate::roster::{Change, Description, ReceiptKey, Role, Roster, RosterDelta, SiteChange, Stage};
+use crate::{Format, MachineId, Moment, Start, Time, TimeOfDay};
 
 const REPEAT: Duration = Duration::from_millis(250);
-/// A machine that is short of memory corrects its entry once that is wrong by this much.
-const PERCENT_WORTH_TELLING: u32 = 5;
 
 #[derive(Default)]
 pub struct RosterSync {
@@ -35,7 +33,7 @@ pub struct RosterSync {
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
     pub electorate: ElectorateUpkeep,
-    surplus: Surplus,
+    room: RoomJudge,
     pub departure: Departure,
     wants_confirmation: bool,
     /// The zone with which this process was started, if its driver has said.
@@ -43,7 +41,7 @@ pub struct RosterSync {
 }
 
 impl RosterSync {
-    pub fn new(env: &Env) -> RosterSync {
+    pub fn new(env: &Context) -> RosterSync {
         let mut upkeep = RosterSync::default();
         // The roster on the disk may be one that an earlier start took from a seed.
         upkeep.departure.doubt_removal(env);
@@ -57,6 +55,7 @@ impl RosterSync {
             self.speak_up(replicas, env);
             self.describe_machine(replicas, env);
             self.abandon_stillborn(replicas, env);
+            end_overdue_pause(replicas, env);
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
             ReceiptTags::tick(env);
@@ -71,12 +70,12 @@ impl RosterSync {
         let should_ask =
             is_due && (renews || self.wants_confirmation || env.identity.elector.is_ahead_of(&env.roster));
         let lease = &mut env.identity.roster_lease;
-        if should_ask && let Some(number) = lease.poll_question(renews, clocks, &mut env.rng) {
-            env.send_to_leader(env.roster.home(), Message::WhichEdition(number));
+        if should_ask && let Some(number) = lease.poll_question(renews, clocks, &mut env.net.rng) {
+            env.net.send_to_leader(env.roster.home(), Message::WhichEdition(number));
         }
     }
 
-    pub fn name_edition(to: MachineId, number: Start, replicas: &mut Replicas, env: &mut Env) {
+    pub fn name_edition(to: MachineId, number: Start, replicas: &mut Replicas, env: &mut Network) {
         let home = env.roster.home();
         if let Err(outlook) = replicas.current_state(home, env) {
             env.send(to, Message::LeaderStatus(home, outlook));
@@ -85,7 +84,7 @@ impl RosterSync {
         }
     }
 
-    fn speak_up(&mut self, replicas: &Replicas, env: &mut Env) {
+    fn speak_up(&mut self, replicas: &Replicas, env: &mut Network) {
         // A machine with a faulty disk must not call off its own replacement.
         if self.content_with == env.roster.edition || env.health.condition(env.now) >= Condition::Faulty {
             return;
@@ -105,42 +104,20 @@ impl RosterSync {
         }
     }
 
-    /// Corrects the roster's entry for this machine. Groups are of much the same size, so its own replicas show how much room
-    /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
+    /// Corrects the roster's entry for this machine.
     fn describe_machine(&mut self, replicas: &Replicas, env: &mut Env) {
         let Some(entry) = env.roster.machines.get(&env.me) else { return };
-        let needed = |size: fn(&Nodes) -> usize, was_short: bool| {
-            let largest =
-                replicas.iter().map(|replica| size(&replica.core().state.nodes)).max().unwrap_or(0) as u64;
-            if was_short { 2 * largest } else { largest + largest / 2 }
-        };
-        let disk_needed = needed(|nodes| nodes.total().bytes, entry.room == Room::LittleDisk);
-        let memory_needed = needed(Nodes::metadata_bytes, !entry.room.takes_replicas());
-        let metadata = env.storage.cache.metadata(&env.limits);
-        // A disk counts as full while it still has a reserve, which may be larger than any replica.
-        let is_nearly_full = env.health.headroom_bytes.is_some_and(|headroom| headroom < disk_needed / 3);
-        let has_surplus = self.surplus.exists(entry.room == Room::Enough, env);
-        let room = if env.health.disk_full
-            || is_nearly_full
-            || env.health.free_bytes.is_some_and(|free| free < disk_needed)
-        {
-            Room::LittleDisk
-        } else if metadata.bytes + memory_needed <= metadata.limit_bytes {
-            if has_surplus { Room::Enough } else { Room::NoSurplus }
-        } else if let Room::LittleMemory { percent_used } = entry.room
-            && percent_used.abs_diff(metadata.percent_used()) < PERCENT_WORTH_TELLING
-        {
-            entry.room
-        } else {
-            Room::LittleMemory { percent_used: metadata.percent_used() }
-        };
+        let room = self.room.judge(entry.room, replicas, env);
         let zone = self.zone.as_ref().unwrap_or(&entry.zone);
         if (zone, room) != (&entry.zone, entry.room) {
-            env.petition(Change::Describe(env.me, Description { zone: zone.clone(), room }));
+            env.net.petition(Change::Describe(env.me, Description { zone: zone.clone(), room }));
+        }
+        if let Some(news) = room::news(replicas, env) {
+            env.net.petition(Change::Measure(env.me, news));
         }
     }
 
-    fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
+    fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Network) {
         // Every member keeps the count, so that a new leader need not begin it again.
         if replicas.get(env.roster.home()).is_none() {
             return self.unborn_since.clear();
@@ -158,9 +135,19 @@ impl RosterSync {
     }
 }
 
+/// Ends the pause of a planned cut-over whose command has not got through in time.
+fn end_overdue_pause(replicas: &Replicas, env: &mut Env) {
+    if matches!(env.roster.site().role, Role::Paused { until, .. } if until < env.clock.read(env.now))
+        && replicas.outlook(env.roster.home(), env) == LeaderStatus::Leading
+    {
+        let turn = env.roster.turn();
+        env.petition(Change::Site(turn, Box::new(SiteChange::Resume)));
+    }
+}
+
 /// Gives up the new groups that an earlier start of this machine was to found, and of which its disk has nothing. Nobody
 /// else may found them, so there is no point in waiting.
-fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
+fn abandon_unfounded(replicas: &Replicas, env: &mut Network) {
     for replica in replicas.iter().filter(|replica| replica.is_forgetful()) {
         let group = replica.core().state.group();
         let Some(entry) = env.roster.groups.get(&group).filter(|entry| entry.stage == Stage::Unborn) else {
@@ -173,7 +160,7 @@ fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
 }
 
 /// Has the roster's leader make an edition after a member's disk may have gone back. See [`crate::roster::Ancestry`].
-fn report_incarnations(replicas: &Replicas, env: &mut Env) {
+fn report_incarnations(replicas: &Replicas, env: &mut Network) {
     let home = replicas.get(env.roster.home()).filter(|home| home.core().is_current());
     let digest = home.map(|home| home.incarnation_digest().with_leaps_of(home.core().consensus.term()));
     if let Some(digest) = digest.filter(|&now| now != env.roster.incarnations) {
@@ -195,6 +182,15 @@ impl Machine {
     /// Says which zone the machine is in now. If that has changed, its replicas are placed anew.
     pub fn declare_zone(&mut self, zone: String) {
         self.upkeep.zone = Some(zone);
+    }
+
+    /// Returns the request by which a seed must be asked for its roster. Only a sealed machine knows that the seed can read the newer.
+    pub fn question_for_seeds(&self) -> AdminRequest {
+        if self.directory_format() >= Format::V10 {
+            AdminRequest::RosterFor(self.env.me)
+        } else {
+            AdminRequest::Roster
+        }
     }
 
     /// Takes the roster of a machine of `--join` that this one's roster does not list.
@@ -296,7 +292,7 @@ impl Machine {
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let format = env.format();
         let last_departure = env.roster.last_departure();
-        if !edit(Arc::make_mut(&mut env.roster)) {
+        if !edit(Arc::make_mut(&mut env.net.cx.roster)) {
             return;
         }
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
@@ -316,11 +312,13 @@ impl Machine {
                 env.identity.removal_logged_in = batch;
             }
         }
-        for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
-            env.peers.keep_address(peer, address, env.now);
+        for (peer, address) in
+            known.into_iter().filter(|&(peer, _)| env.net.cx.roster.has_removed_machine(peer))
+        {
+            env.net.peers.keep_address(peer, address, env.net.cx.now);
         }
-        env.leader_cache.forget_removed(&env.roster);
-        env.overlay.follow_roster(&env.roster, env.me);
+        env.net.leader_cache.forget_removed(&env.net.cx.roster);
+        env.net.overlay.follow_roster(&env.net.cx.roster, env.net.cx.me);
         self.gossiper.announce_roster(env);
         self.replicas.follow_roster(env);
     }

@@ -1,4 +1,3 @@
 //! Admission control for a whole machine.
 
 pub(crate) mod intake;
-pub(crate) mod surplus;

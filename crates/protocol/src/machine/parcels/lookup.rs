@@ -18,7 +18,7 @@ use super::reason_of;
 use super::round::Terms;
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::Context;
 use crate::message::index::{Findings, IndexAsk, ParcelHash};
 use crate::message::query::Ask;
 use crate::ops::index::Mark;
@@ -77,7 +77,7 @@ impl Lookup {
         request: Where,
         seen: Seen,
         deadline: Time,
-        env: &Env,
+        env: &Context,
     ) -> Lookup {
         Lookup {
             asker,
@@ -113,7 +113,7 @@ impl Lookup {
     }
 
     /// Returns whether the client accepts an answer that is complete only up to the `watermark`.
-    pub fn take_watermark(&mut self, watermark: Option<Mark>, env: &Env) -> bool {
+    pub fn take_watermark(&mut self, watermark: Option<Mark>, env: &Context) -> bool {
         let accepts = |mark: &Mark| self.accepts_staleness() && mark.age(env) <= self.request.max_staleness;
         self.watermark = watermark.filter(accepts);
         self.watermark.is_some()
@@ -157,7 +157,7 @@ impl Lookup {
     }
 
     /// Returns the searches of the next step, if there is one.
-    pub fn next_step(&mut self, env: &Env) -> Option<Vec<(u16, Ask)>> {
+    pub fn next_step(&mut self, env: &Context) -> Option<Vec<(u16, Ask)>> {
         let asks;
         (self.step, asks) = match self.step {
             Step::Entries => (Step::Records, self.read_records()),
@@ -245,7 +245,7 @@ impl Lookup {
         }
     }
 
-    fn check_receipts(&mut self, env: &Env) -> Vec<(u16, Ask)> {
+    fn check_receipts(&mut self, env: &Context) -> Vec<(u16, Ask)> {
         if let Some(terms) = self.terms.clone() {
             if terms.digest == self.request.known_terms {
                 let presented = self.seen.receipts().iter().filter_map(|receipt| terms.of(receipt.group));
@@ -273,7 +273,7 @@ impl Lookup {
     /// Returns for how long before the request the answer may lack scans, if that is known.
     ///
     /// The clock is read only now, when the groups have been heard. It may have stood still before, and has caught up with theirs.
-    fn staleness(&self, env: &Env) -> Option<Duration> {
+    fn staleness(&self, env: &Context) -> Option<Duration> {
         match self.watermark {
             _ if self.failure.is_some() || !self.accepts_staleness() || !self.request.proof.is_empty() => {
                 None
@@ -290,7 +290,7 @@ impl Lookup {
         Some(Bytes::from(codec::encode(&proof))).filter(|proof| proof.len() <= Where::MAX_PROOF_BYTES)
     }
 
-    pub fn into_outcome(mut self, env: &Env) -> Outcome {
+    pub fn into_outcome(mut self, env: &Context) -> Outcome {
         let (staleness, behind) = (self.staleness(env), self.gap.clone());
         let unexplained = |reason| Gap { reason, ..Gap::default() };
         let gap = match (self.failure.take(), staleness) {

@@ -21,7 +21,7 @@ use super::{busy, reason_of};
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::cluster::leader_cache::Target;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::index::{Backlogs, Findings, IndexAsk, ParcelHash, Parcels, RoundAsk};
 use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Mark;
@@ -107,22 +107,22 @@ impl Rounds {
         self.watermark.filter(|(own, _)| *own == build).map(|(_, mark)| mark)
     }
 
-    pub fn want_refresh(&mut self, env: &Env) {
+    pub fn want_refresh(&mut self, env: &Context) {
         self.wants_refresh |= self.is_due(refresh_period(env), env);
     }
 
-    pub fn keep_watermark(&mut self, env: &Env) {
+    pub fn keep_watermark(&mut self, env: &Context) {
         let build = env.roster.parcel_index();
         let period = if self.watermark(build).is_some() { IDLE_REFRESH_EVERY } else { FIRST_REFRESH_EVERY };
         self.wants_refresh |= build.is_on() && env.format() >= Format::V10 && self.is_due(period, env);
     }
 
-    fn is_due(&self, period: Duration, env: &Env) -> bool {
+    fn is_due(&self, period: Duration, env: &Context) -> bool {
         self.began_at.is_none_or(|began_at| env.now - began_at >= period)
     }
 
     /// Has the lookup wait for a round that has yet to begin, or returns its refusal.
-    pub fn join(&mut self, lookup: Box<Lookup>, env: &mut Env) -> Result<(), Outcome> {
+    pub fn join(&mut self, lookup: Box<Lookup>, env: &mut Network) -> Result<(), Outcome> {
         let parcel = lookup.request.parcel.clone();
         if !parcel.is_empty() && env.format() >= Format::V10 {
             let begun = self.under_way.values_mut().find(|round| !matches!(round.way, Way::Single));
@@ -140,7 +140,7 @@ impl Rounds {
     }
 
     /// A guest that names no parcel wants only the watermark, and is given it at once if a round has just begun.
-    pub fn host(&mut self, guest: Guest, env: &mut Env) {
+    pub fn host(&mut self, guest: Guest, env: &mut Network) {
         if guest.ask.parcels.is_empty() && !self.is_due(refresh_period(env), env) {
             let (build, terms) = (env.roster.parcel_index(), guest.ask.known_terms);
             self.answer(guest, &Findings { build, terms, ..Findings::default() }, &[], env);
@@ -153,14 +153,14 @@ impl Rounds {
 
     /// Begins the next shared round if it is due, and adds the searches of all that have begun.
     #[inline]
-    pub fn poll(&mut self, searches: &mut Vec<(Owner, Ask, Seen)>, env: &mut Env) {
+    pub fn poll(&mut self, searches: &mut Vec<(Owner, Ask, Seen)>, env: &mut Network) {
         if self.wants_refresh || !self.waiting.is_empty() || !self.guests.is_empty() {
             self.begin_shared(env);
         }
         searches.append(&mut self.wanted);
     }
 
-    fn begin_shared(&mut self, env: &mut Env) {
+    fn begin_shared(&mut self, env: &mut Network) {
         if self.under_way.values().filter(|round| !matches!(round.way, Way::Single)).count() >= SHARED_AT_ONCE
         {
             return;
@@ -199,7 +199,7 @@ impl Rounds {
         lookups: Vec<Box<Lookup>>,
         guests: Vec<Guest>,
         asks: Vec<IndexAsk>,
-        env: &Env,
+        env: &Context,
     ) {
         self.last.0 += 1;
         let (began, tally) = (Mark::now(env), Tally::new(env.roster.parcel_index()));
@@ -219,7 +219,7 @@ impl Rounds {
         outcome: Outcome,
         receipt: Option<Receipt>,
         ready: &mut VecDeque<Box<Lookup>>,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let way = self.under_way.get(&id).map(|round| &round.way);
         let heard: Option<Backlogs> = match way {
@@ -270,7 +270,7 @@ impl Rounds {
     }
 
     /// Gives a guest its share of the findings. Their lag counts from now, and so holds from when it asked too.
-    fn answer(&self, guest: Guest, all: &Findings, receipts: &[Receipt], env: &mut Env) {
+    fn answer(&self, guest: Guest, all: &Findings, receipts: &[Receipt], env: &mut Network) {
         let share = Findings {
             build: all.build,
             gap: all.gap.clone(),
@@ -294,12 +294,12 @@ impl Round {
     }
 }
 
-fn refresh_period(env: &Env) -> Duration {
+fn refresh_period(env: &Context) -> Duration {
     REFRESH_EVERY.0.max(REFRESH_EVERY.1 * env.roster.groups.len() as u32)
 }
 
 /// Returns the groups that may have keys.
-fn groups(env: &Env) -> impl Iterator<Item = GroupId> {
+fn groups(env: &Context) -> impl Iterator<Item = GroupId> {
     let born = env.roster.groups.iter().filter(|(_, entry)| entry.stage != Stage::Unborn);
     born.map(|(&group, _)| group).filter(|&group| !is_roster_group(group))
 }

@@ -25,9 +25,12 @@ fn with_large_page() -> (Trio, [MachineId; 3]) {
     (trio, roles)
 }
 
+fn scan_of_everything() -> Op {
+    Op::Scan(Scan { from: "".into(), to: None, reverse: false, max_rows: 0, max_bytes: 0 })
+}
+
 fn burst_of_scans(trio: &mut Trio, to: MachineId) -> Vec<RequestId> {
-    let scan = Scan { from: "".into(), to: None, reverse: false, max_rows: 0, max_bytes: 0 };
-    (0..1000).map(|_| trio.submit(to, Op::Scan(scan.clone()))).collect()
+    (0..1000).map(|_| trio.submit(to, scan_of_everything())).collect()
 }
 
 #[test]
@@ -60,13 +63,23 @@ fn a_burst_of_scans_does_not_keep_another_party_waiting() {
 fn no_pages_are_built_for_a_machine_whose_link_is_congested() {
     let (mut trio, [leader, follower, _]) = with_large_page();
     trio.machine_mut(leader).handle_congestion([follower].into_iter());
-    let scans = burst_of_scans(&mut trio, follower);
+    let forwarded = |_| trio.submit_for_leader(Default::default(), follower, scan_of_everything());
+    let scans = Vec::from_iter((0..1000).map(forwarded));
     trio.run_ms(100);
-    // The follower serves as many as one poll may, and forwards the rest.
-    assert!(trio.answered_bytes(&scans) <= BYTES_AT_ONCE);
+    assert_eq!(trio.answered_bytes(&scans), 0);
     assert_eq!(trio.call(leader, get()), found("value"));
     trio.machine_mut(leader).handle_congestion([].into_iter());
     assert!(scans.into_iter().all(|scan| matches!(trio.wait(scan), Outcome::Page(_))));
+}
+
+#[test]
+fn a_follower_serves_a_burst_of_scans_itself() {
+    let (mut trio, [leader, follower, _]) = with_large_page();
+    let reads = |trio: &Trio| [leader, follower].map(|id| trio.machine(id).status().counters.reads);
+    let before = reads(&trio);
+    let scans = burst_of_scans(&mut trio, follower);
+    assert!(scans.into_iter().all(|scan| matches!(trio.wait(scan), Outcome::Page(_))));
+    assert_eq!(reads(&trio), [before[0], before[1] + 1000]);
 }
 
 #[test]
@@ -281,6 +294,18 @@ fn a_flood_of_large_values_leaves_room_at_the_leader_for_another_party() {
             matches!(trio.wait(flood[399]), Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded)
         );
     }
+}
+
+/// Bug 383.
+#[test]
+fn so_does_a_flood_of_small_writes() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    let flood = Vec::from_iter((1..=40_000).map(|session| trio.submit(leader, put_of_size(session, 250))));
+    let other = trio.submit_as(OTHER_PARTY, leader, put_of_size(40_001, 250));
+    assert_eq!(trio.wait(other), Outcome::Written);
+    let last = trio.wait(flood[39_999]);
+    assert!(matches!(last, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded));
 }
 
 fn put_of_size(session: u64, bytes: usize) -> Op {

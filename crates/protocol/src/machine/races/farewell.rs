@@ -43,10 +43,9 @@ fn a_machine_is_called_until_its_erasure_is_certain() {
     trio.run_until(|trio| trio.machine(MEMBER).roster().untold.is_empty());
 }
 
-/// Expected to fail (bug 474). A machine that was revoked meanwhile hears as little.
+/// Bug 474. A machine that was revoked meanwhile hears as little.
 #[test]
-#[should_panic(expected = "the drained machine runs on")]
-fn known_474_a_machine_that_knows_of_its_removal_leaves_although_no_member_answers() {
+fn a_machine_that_knows_of_its_removal_leaves_although_no_member_answers() {
     let mut trio = Trio::new();
     trio.add_spare(MEMBER);
     trio.run_ms(3000);

@@ -35,9 +35,10 @@ fn write_elsewhere(trio: &mut Trio, leader: MachineId, entries: usize) {
     (0..entries).for_each(|_| assert_eq!(trio.call(leader, put_at("z9")), Outcome::Written));
 }
 
-/// Returns a group whose key is in a leaf of its own.
+/// Returns a group whose key is in a leaf of its own. Its machines set no replica aside, as if they lacked the room.
 fn with_leaves() -> Trio {
     let mut trio = Trio::new();
+    trio.set_limits(Limits { set_aside_after: Duration::MAX, ..Limits::default() });
     let leader = trio.roles()[0];
     trio.write(leader, "old");
     (0..10).for_each(|n| assert_eq!(trio.call(leader, put_at(&format!("z{n}"))), Outcome::Written));
@@ -495,7 +496,7 @@ fn the_claims_of_another_history_fence_nobody() {
     for entries in [5, 60] {
         let mut trio = with_later_claims(entries);
         trio.restart(FORKED);
-        trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+        trio.machine_mut(FORKED).env.net.cx.roster = trio.machine(OTHERS[0]).env.roster.clone();
         trio.run_ms(3000);
         assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
         assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
@@ -526,7 +527,7 @@ fn the_claims_of_a_later_disk_that_is_vouched_for_too_fence_nobody() {
     let roster = trio.machine(OTHERS[0]).env.roster.clone();
     OTHERS.into_iter().for_each(|id| trio.suspend(id));
     cut_power(&mut trio, &[FORKED]);
-    trio.machine_mut(FORKED).env.roster = roster;
+    trio.machine_mut(FORKED).env.net.cx.roster = roster;
     trio.ask(FORKED, &AdminRequest::Vouch).unwrap();
     trio.run_until(|trio| trio.proof(FORKED) == ProofStatus::Proven);
     OTHERS.into_iter().for_each(|id| trio.resume(id));
@@ -540,7 +541,7 @@ fn the_claims_of_a_later_disk_that_is_vouched_for_too_fence_nobody() {
 fn the_claims_of_a_later_disk_whose_log_shows_no_fork_fence_nobody() {
     let mut trio = with_only_later_claims();
     trio.restart(FORKED);
-    trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+    trio.machine_mut(FORKED).env.net.cx.roster = trio.machine(OTHERS[0]).env.roster.clone();
     trio.run_ms(3000);
     assert_eq!(ALL.map(|id| trio.machine(id).eviction()), [None; 3]);
     assert_eq!((trio.call(OTHERS[0], get()), trio.proof(FORKED)), (found("right"), ProofStatus::Forked));
@@ -572,7 +573,7 @@ fn a_later_disk_is_kept_beside_the_last_member_of_a_history_that_was_vouched_for
     trio.disk(emptied).restore(Disk::default());
     for id in [FORKED, emptied] {
         trio.restart(id);
-        trio.machine_mut(id).env.roster = trio.machine(restored).env.roster.clone();
+        trio.machine_mut(id).env.net.cx.roster = trio.machine(restored).env.roster.clone();
     }
     // The empty disk takes the later claims first.
     trio.suspend(restored);
@@ -594,7 +595,7 @@ fn a_later_disk_is_kept_if_the_history_that_was_vouched_for_loses_power_as_it_re
     for id in ALL {
         trio.disk(id).reboot();
         trio.restart(id);
-        trio.machine_mut(id).env.roster = roster.clone();
+        trio.machine_mut(id).env.net.cx.roster = roster.clone();
     }
     trio.run_ms(3000);
     assert_eq!(ALL.map(|id| trio.proof(id) == ProofStatus::Forked), [true, false, false]);
@@ -635,7 +636,7 @@ fn restart_with_one_roster(trio: &mut Trio) {
     let roster = trio.machine(OTHERS[0]).env.roster.clone();
     for id in ALL {
         trio.restart(id);
-        trio.machine_mut(id).env.roster = roster.clone();
+        trio.machine_mut(id).env.net.cx.roster = roster.clone();
     }
     trio.hold(|_| false);
     trio.run_ms(3000);
@@ -749,12 +750,57 @@ fn a_machine_from_just_after_a_word_is_reported_and_can_be_rebuilt() {
     demand_true_copy(&mut trio, restored);
 }
 
-/// Expected to fail (bug 561). Its whole log is a part of the group's, but no heartbeat shows that.
+/// Lets the machines set replicas aside, and demands that this one then has a true copy. Returns its stashes.
+fn demand_set_aside(trio: &mut Trio, id: MachineId) -> Vec<GroupId> {
+    assert_eq!(trio.proof(id), ProofStatus::Forked);
+    trio.set_limits(Limits::default());
+    demand_true_copy(trio, id);
+    trio.restart(id);
+    trio.run_ms(3000);
+    assert_eq!(
+        ALL.map(|id| (trio.proof(id), trio.machine(id).eviction())),
+        [const { (ProofStatus::Proven, None) }; 3]
+    );
+    trio.machine(id).status().unsalvaged
+}
+
+/// Bug 561. Its whole log is a part of the group's, but no heartbeat shows that.
 #[test]
-#[should_panic(expected = "the image waits for an operator")]
-fn known_561_a_machine_from_just_after_a_word_catches_up_by_itself() {
-    let trio = with_machine_from_just_after_a_word();
-    assert_eq!(trio.proof(OTHERS[0]), ProofStatus::Proven, "the image waits for an operator");
+fn a_machine_from_just_after_a_word_catches_up_by_itself() {
+    demand_set_aside(&mut with_machine_from_just_after_a_word(), OTHERS[0]);
+}
+
+#[test]
+fn a_replica_with_another_history_or_other_claims_is_set_aside_and_rebuilt() {
+    let mut trios = vec![with_kept_replica()];
+    for mut trio in [with_later_claims(5), with_later_claims(60), with_only_later_claims()] {
+        trio.restart(FORKED);
+        trio.machine_mut(FORKED).env.net.cx.roster = trio.machine(OTHERS[0]).env.roster.clone();
+        trio.run_ms(3000);
+        trios.push(trio);
+    }
+    trios.push(with_two_vouched_histories([Some("wrong"), Some("right")], true));
+    restart_with_one_roster(trios.last_mut().unwrap());
+    for mut trio in trios {
+        let records = |trio: &Trio, group| {
+            trio.machine(FORKED).replicas.get(group).unwrap().core().state.nodes.total().records
+        };
+        let kept = records(&trio, GROUP);
+        let stashes = demand_set_aside(&mut trio, FORKED);
+        assert_eq!(Vec::from_iter(stashes.into_iter().map(|stash| records(&trio, stash))), [kept]);
+    }
+}
+
+/// An operator may yet choose its history.
+#[test]
+fn a_kept_replica_stays_as_it_is_while_its_group_does_not_serve() {
+    let mut trio = with_kept_replica();
+    let kept = trio.nodes(FORKED);
+    trio.suspend(OTHERS[0]);
+    trio.run_ms(3000);
+    trio.set_limits(Limits::default());
+    trio.run_ms(20_000);
+    assert_eq!((trio.proof(FORKED), trio.nodes(FORKED)), (ProofStatus::Forked, kept));
 }
 
 /// Expected to fail (bug 567). Only one machine goes back, but it takes a member that lags for a later disk of another history.
@@ -791,7 +837,7 @@ fn two_vouched_histories_with_one_term_do_not_mix_unnoticed() {
         let terms = ALL.map(|id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.last().term);
         assert_eq!(terms, [terms[0]; 3]);
         trio.restart(FORKED);
-        trio.machine_mut(FORKED).env.roster = trio.machine(OTHERS[0]).env.roster.clone();
+        trio.machine_mut(FORKED).env.net.cx.roster = trio.machine(OTHERS[0]).env.roster.clone();
         demand_no_wrong_answer(&mut trio, FORKED);
         let [later, restored, _] =
             ALL.map(|id| trio.machine(id).replicas.get(GROUP).unwrap().core().consensus.applied_prefix());

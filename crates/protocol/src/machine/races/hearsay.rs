@@ -175,7 +175,8 @@ fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_from_a_new_leader_a
         }
         let restarted = &trio.roles();
         for &id in restarted {
-            trio.machine_mut(id).env.limits.checkpoint_interval = std::time::Duration::from_millis(100);
+            trio.machine_mut(id).env.net.cx.limits.checkpoint_interval =
+                std::time::Duration::from_millis(100);
         }
         trio.run_ms(500);
         trio.suspend(restarted[0]);
@@ -194,7 +195,8 @@ fn a_retry_that_leaves_an_honest_proxy_gets_the_first_answer_even_from_a_leaf_on
     let unmet = Write::PutIfAbsent { key: key("d"), value: "other".into() };
     for (number, write) in (10..).zip(writes.into_iter().chain([unmet])) {
         for id in trio.roles() {
-            trio.machine_mut(id).env.limits.checkpoint_interval = std::time::Duration::from_millis(100);
+            trio.machine_mut(id).env.net.cx.limits.checkpoint_interval =
+                std::time::Duration::from_millis(100);
         }
         let first = send(&mut trio, through("honest"), number, write.clone());
         trio.run_ms(500);

@@ -22,7 +22,7 @@ fn tell_of_renewal(trio: &mut Trio, witness: MachineId, replaced: MachineId) {
     let mut roster = machine.roster().clone();
     let renewed = Incarnation { replacement: None, renewal: Some(Claim { number: 900, start: Start(77) }) };
     roster.groups.get_mut(&GROUP).unwrap().vouched.0.insert(replaced, renewed);
-    machine.env.roster = roster.into();
+    machine.env.net.cx.roster = roster.into();
     machine.replicas.follow_roster(&mut machine.env);
 }
 

@@ -1,15 +1,18 @@
 //! The parcel index is built no faster than its slowest member can take it, and gives way before users' puts are refused.
+//! Later entries are saved without their leaves.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rightlink_wire::{Op, Outcome, Write};
+use rightlink_tree::{Level, Records};
+use rightlink_wire::{Op, Outcome, Write, index_keys};
 
 use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
 use crate::admin::{AdminRequest, Chore, Setting};
 use crate::persist::Cache;
 use crate::roster::Settings;
 use crate::state::{Node, Nodes};
-use crate::{MachineId, Retention};
+use crate::{Limits, MachineId, RequestQueue, Retention};
 
 /// Returns a cluster that caches nothing, with scans whose parcels come in no order.
 fn cluster_with(scans: usize) -> Trio {
@@ -19,7 +22,8 @@ fn cluster_with(scans: usize) -> Trio {
             trio.ask(id, &AdminRequest::Hold(chore, Duration::from_secs(3600))).unwrap();
         }
         let env = &mut trio.machine_mut(id).env;
-        (env.storage.cache, env.limits.checkpoint_interval) = (Cache::new(0), Duration::from_millis(20));
+        (env.storage.cache, env.net.cx.limits.checkpoint_interval) =
+            (Cache::new(0), Duration::from_millis(20));
     }
     let ([leader, ..], mut rng) = (trio.roles(), fastrand::Rng::with_seed(1));
     for time in (FIRST_TIME_OF_DAY.0..).take(scans / 100) {
@@ -61,14 +65,15 @@ fn the_build_leaves_a_member_the_memory_for_users_puts() {
     let mut trio = cluster_with(SCANS);
     let [leader, small, _] = trio.roles();
     let used = trio.machine(small).status().metadata.bytes as usize;
-    let usual = std::mem::replace(&mut trio.machine_mut(small).env.limits.metadata_bytes, used / 9 * 10);
+    let usual =
+        std::mem::replace(&mut trio.machine_mut(small).env.net.cx.limits.metadata_bytes, used / 9 * 10);
     trio.run_ms(1000);
     trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
     for _ in 0..100 {
         trio.run_ms(50);
         trio.write(leader, "served");
     }
-    trio.machine_mut(small).env.limits.metadata_bytes = usual;
+    trio.machine_mut(small).env.net.cx.limits.metadata_bytes = usual;
     trio.run_ms(10_000);
     assert_eq!(nodes(&trio, small).total().records, 2 * SCANS + 1);
 }
@@ -81,14 +86,14 @@ fn percent_built_beside_a_follower(bytes_in_use: usize, takes_checkpoints: bool)
     let [leader, follower, _] = trio.roles();
     trio.machine_mut(follower).handle_memory(bytes_in_use);
     if !takes_checkpoints {
-        trio.machine_mut(follower).env.limits.checkpoint_interval = Duration::from_secs(3600);
+        trio.machine_mut(follower).env.net.cx.limits.checkpoint_interval = Duration::from_secs(3600);
     }
     trio.run_ms(1000);
     trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
     trio.run_ms(10_000);
     let entries = nodes(&trio, leader).total().records - SCANS;
     trio.machine_mut(follower).handle_memory(0);
-    trio.machine_mut(follower).env.limits.checkpoint_interval = Duration::from_millis(20);
+    trio.machine_mut(follower).env.net.cx.limits.checkpoint_interval = Duration::from_millis(20);
     trio.run_ms(10_000);
     assert_eq!(nodes(&trio, follower).total().records, 2 * SCANS);
     100 * entries / SCANS
@@ -141,4 +146,106 @@ fn the_sweep_removes_few_entries_at_a_time_and_all_in_one_pass() {
         assert!(removed <= 512, "{removed} entries went at once");
     }
     assert_eq!(left, 0);
+}
+
+/// Has the index take scans whose parcels come in no order, ten every `pause_ms`, and tells `observe` of each ten.
+fn scatter_scans(trio: &mut Trio, tens: u64, pause_ms: u32, mut observe: impl FnMut(&mut Trio, u64)) {
+    let mut rng = fastrand::Rng::with_seed(2);
+    for ten in 0..tens {
+        let ([leader, ..], time) = (trio.roles(), FIRST_TIME_OF_DAY.0 + ten);
+        let requests = [(); 10].map(|()| {
+            let key = [&[0, 0, 0, 18][..], &time.to_be_bytes(), &rng.u64(..).to_be_bytes()].concat().into();
+            trio.submit(leader, Op::Write { id: None, write: Write::Put { key, value: "scanned".into() } })
+        });
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+        trio.run_ms(pause_ms);
+        observe(trio, ten);
+    }
+}
+
+fn indexed_cluster(scans: usize, limits: Limits) -> Trio {
+    let mut trio = cluster_with(scans);
+    trio.ask(trio.roles()[0], &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(5000);
+    for id in trio.roles() {
+        let env = &mut trio.machine_mut(id).env;
+        (env.storage.cache, env.net.cx.limits) = (Cache::new(1 << 30), limits);
+    }
+    trio
+}
+
+/// Returns all the records of a machine's leaves, read from its disk where need be.
+fn records(trio: &mut Trio, id: MachineId) -> Vec<Records> {
+    let leaves = Vec::from_iter(nodes(trio, id).iter().filter(|node| node.leaf().is_some()).cloned());
+    let read = |node: Node| loop {
+        match node.image(&mut trio.machine_mut(id).env.storage.pages) {
+            Ok(image) => return Records::clone(image.leaf().unwrap()),
+            Err(_) => trio.run_ms(1),
+        }
+    };
+    leaves.into_iter().map(read).collect()
+}
+
+#[test]
+fn checkpoints_save_scattered_entries_without_their_leaves() {
+    let mut trio =
+        indexed_cluster(10_000, Limits { checkpoint_interval: Duration::from_secs(1), ..Limits::default() });
+    let [_, follower, _] = trio.roles();
+    let pages = |trio: &Trio| {
+        let leaves = nodes(trio, follower).overlapping(Level::LEAF, &index_keys());
+        BTreeSet::from_iter(leaves.flat_map(|node| node.leaf().unwrap().pages()))
+    };
+    let (before, checkpoints) = (pages(&trio), trio.machine(follower).env.counters.checkpoints);
+    scatter_scans(&mut trio, 40, 100, |_, _| {});
+    trio.run_ms(1500);
+    let written = pages(&trio).difference(&before).count();
+    assert!(trio.machine(follower).env.counters.checkpoints > checkpoints + 4);
+    assert!(written < 100, "{written} pages for 400 entries");
+    trio.run_ms(125_000);
+    assert!(nodes(&trio, follower).redo().is_empty() && nodes(&trio, follower).deferred_bytes() == 0);
+}
+
+#[test]
+fn a_start_finds_every_entry_whichever_leaves_a_pass_has_saved() {
+    let limits = Limits {
+        checkpoint_bytes: 20_000,
+        checkpoint_interval: Duration::from_millis(300),
+        ..Limits::default()
+    };
+    let (mut trio, mut redone) = (indexed_cluster(3000, limits), 0);
+    scatter_scans(&mut trio, 300, 50, |trio, ten| {
+        if ten % 43 == 42 {
+            let [leader, follower, _] = trio.roles();
+            trio.run_ms(1000);
+            trio.restart(follower);
+            redone += usize::from(!nodes(trio, follower).redo().is_empty());
+            trio.machine_mut(follower).env.net.cx.limits = limits;
+            trio.run_ms(1000);
+            assert_eq!(trio.nodes(follower), trio.nodes(leader));
+            assert!(records(trio, follower) == records(trio, leader), "the replicas differ");
+            assert!(nodes(trio, follower).redo().bytes() <= limits.checkpoint_bytes * 3 / 2);
+        }
+    });
+    assert_eq!(redone, 6);
+}
+
+#[test]
+fn entries_give_way_while_requests_queue_at_a_member_but_never_stop() {
+    const SCANS: usize = 30_000;
+    let mut trio = cluster_with(SCANS);
+    let [leader, follower, _] = trio.roles();
+    let run_queueing = |trio: &mut Trio, span_ms| {
+        for _ in 0..span_ms {
+            let queue = RequestQueue { delay: Duration::from_millis(20), ..RequestQueue::default() };
+            trio.machine_mut(follower).handle_queue(queue);
+            trio.run_ms(1);
+        }
+    };
+    run_queueing(&mut trio, 300);
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    run_queueing(&mut trio, 1000);
+    let entries = nodes(&trio, leader).total().records - SCANS;
+    assert!((2000..SCANS * 2 / 3).contains(&entries), "{entries} entries");
+    trio.run_ms(2000);
+    assert_eq!(nodes(&trio, leader).total().records, 2 * SCANS);
 }

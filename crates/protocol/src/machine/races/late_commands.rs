@@ -120,7 +120,7 @@ fn a_forwarded_write_gains_no_time_when_the_clock_jumps_before_its_envelope_leav
     let not_after = machine.env.clock.read(now).0 + 1000;
     let validity = Validity::until(Some(Reading { stamp: Stamp(not_after), run: machine.env.run() }));
     machine.handle_request(now, ClientId(1), Request { validity, ..Request::new(1, put("late")) });
-    machine.env.clock.hear(now, Stamp(not_after - 100));
+    machine.env.net.cx.clock.hear(now, Stamp(not_after - 100));
     machine.env.peer_clocks.hear(issuer, Stamp(not_after - 100), now);
     machine.poll(now, &mut effects);
     let named = effects.iter().find_map(|effect| {
@@ -185,7 +185,7 @@ fn deadline_by_a_clock_ahead(trio: &mut Trio, follower: MachineId) -> Validity {
     let now = trio.now(follower);
     let env = &mut trio.machine_mut(follower).env;
     let stamp = env.clock.read(now).0 + 30;
-    env.clock.hear(now, Stamp(stamp));
+    env.net.cx.clock.hear(now, Stamp(stamp));
     Validity::until(Some(Reading { stamp: Stamp(stamp + 50), run: env.run() }))
 }
 

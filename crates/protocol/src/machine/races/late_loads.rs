@@ -25,10 +25,10 @@ fn a_bulk_load_between_sealed_records_makes_ordinary_leaves() {
         trio.call(leader, Op::Write { id: None, write: Write::Put { key: key.into(), value: "old".into() } });
     }
     let usual = trio.machine(leader).env.limits;
-    let limits = &mut trio.machine_mut(leader).env.limits;
+    let limits = &mut trio.machine_mut(leader).env.net.cx.limits;
     (limits.unsealed_nodes, limits.cold_after) = (0, Duration::from_secs(1));
     trio.run_ms(3000);
-    trio.machine_mut(leader).env.limits = usual;
+    trio.machine_mut(leader).env.net.cx.limits = usual;
     let nodes = &trio.machine(leader).replicas.get(GROUP).unwrap().core().state.nodes;
     assert!(nodes.serving(Level::LEAF, Point::At(b"m")).unwrap().is_segment());
 

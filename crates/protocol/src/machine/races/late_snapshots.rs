@@ -35,7 +35,7 @@ fn a_snapshot_that_the_log_has_overtaken_amends_nothing() {
     let mut trio = Trio::new();
     let [leader, late, _] = trio.roles();
     (0..40).for_each(|n| write(&mut trio, leader, put(format!("a{n:02}"))));
-    let limits = &mut trio.machine_mut(leader).env.limits;
+    let limits = &mut trio.machine_mut(leader).env.net.cx.limits;
     (limits.unsealed_nodes, limits.cold_after, limits.tail_bytes) = (0, Duration::from_secs(1), 0);
     limits.checkpoint_interval = Duration::from_millis(100);
     trio.run_ms(3000);

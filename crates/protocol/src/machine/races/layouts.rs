@@ -17,10 +17,10 @@ fn load(reads_every_ms: u32, memory_in_use: usize) -> (usize, usize) {
     let (mut trio, mut ms) = (Trio::new(), 0);
     let [leader, slow, _] = trio.roles();
     for id in trio.roles() {
-        let limits = &mut trio.machine_mut(id).env.limits;
+        let limits = &mut trio.machine_mut(id).env.net.cx.limits;
         (limits.unsealed_nodes, limits.segment_leaves) = (0, 16);
     }
-    trio.machine_mut(leader).env.limits.metadata_bytes = 3 << 20;
+    trio.machine_mut(leader).env.net.cx.limits.metadata_bytes = 3 << 20;
     trio.machine_mut(slow).handle_memory(memory_in_use);
     let mut batch = 0;
     while batch < 800 {

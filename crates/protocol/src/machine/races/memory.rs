@@ -302,7 +302,7 @@ fn a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes
 fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() {
     let mut trio = Trio::with(Settings::default());
     let [leader, slow, _] = trio.roles();
-    trio.machine_mut(leader).env.limits.tails_for_absentee = 1;
+    trio.machine_mut(leader).env.net.cx.limits.tails_for_absentee = 1;
     trio.suspend(slow);
     assert_eq!(fill(&mut trio, leader, 0, 20), 20);
     trio.run_ms(100);
@@ -326,7 +326,7 @@ fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() 
 fn a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snapshot() {
     let mut trio = Trio::with(Settings::default());
     let [leader, slow, _] = trio.roles();
-    trio.machine_mut(leader).env.limits.tails_for_absentee = 1;
+    trio.machine_mut(leader).env.net.cx.limits.tails_for_absentee = 1;
     trio.suspend(slow);
     assert_eq!(fill(&mut trio, leader, 0, 20), 20);
     trio.run_ms(100);
@@ -374,7 +374,7 @@ fn make_many_leaves(trio: &mut Trio, leader: MachineId) {
 fn a_leader_copies_no_leaves_to_send_a_snapshot() {
     let mut trio = Trio::new();
     let [leader, behind, _] = trio.roles();
-    trio.machine_mut(leader).env.limits.tail_bytes = 0;
+    trio.machine_mut(leader).env.net.cx.limits.tail_bytes = 0;
     trio.suspend(behind);
     make_many_leaves(&mut trio, leader);
     let shared = |trio: &Trio| {
@@ -395,8 +395,8 @@ fn a_leader_copies_no_leaves_to_send_a_snapshot() {
 }
 
 #[test]
-fn a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk() {
-    let mut trio = Trio::new();
+fn in_format_9_a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk() {
+    let mut trio = Trio::in_format(crate::Format::V9, Settings { leaf_records: 4, ..Settings::default() });
     let [leader, small, _] = trio.roles();
     make_many_leaves(&mut trio, leader);
     let nodes = &trio.machine(small).replicas.get(GROUP).unwrap().core().state.nodes;
@@ -404,11 +404,16 @@ fn a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_di
     // Each case is the room that is left in memory and on disk, in replicas of that group.
     for (memory, disk, room) in [(2, 4, Room::NoSurplus), (4, 4, Room::Enough), (4, 2, Room::NoSurplus)] {
         let machine = trio.machine_mut(small);
-        machine.env.limits.metadata_bytes = 0;
+        machine.env.net.cx.limits.metadata_bytes = 0;
         let least = machine.status().metadata;
-        machine.env.limits.metadata_bytes =
+        machine.env.net.cx.limits.metadata_bytes =
             least.bytes as usize + memory * in_memory - least.limit_bytes as usize;
-        machine.note_headroom(Some((disk * on_disk) as u64));
+        machine.note_space(Some(crate::storage::DiskSpace {
+            used: 0,
+            headroom: (disk * on_disk) as u64,
+            shortfall: 0,
+            total: 0,
+        }));
         trio.run_ms(3000);
         assert_eq!(trio.machine(leader).roster().machines[&small].room, room, "{memory}, {disk}");
     }
@@ -418,7 +423,7 @@ fn a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_di
 fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
     let mut trio = Trio::new();
     let [leader, small, _] = trio.roles();
-    trio.machine_mut(small).env.limits.metadata_bytes = 0;
+    trio.machine_mut(small).env.net.cx.limits.metadata_bytes = 0;
     let key = |n: usize| Bytes::from(format!("{n:08}"));
     let write = |write| Op::Write { id: None, write };
     let put = |n| write(Write::Put { key: key(n), value: "value".into() });
@@ -436,7 +441,8 @@ fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
     let metadata = trio.machine(small).status().metadata;
     assert!(metadata.is_at_limit() && metadata.bytes < metadata.limit_bytes / 4 * 5, "{metadata:?}");
     assert!(!trio.machine(leader).status().metadata.is_near_limit());
-    assert!(matches!(trio.machine(leader).roster().machines[&small].room, Room::LittleMemory { .. }));
+    let roster = trio.machine(leader).roster();
+    assert!(roster.groups[&GROUP].ext.size.memory > roster.machines[&small].ext.capacity.unwrap().memory);
 
     assert_eq!(trio.call(leader, Op::Get { key: key(0) }), found("value"));
     for first in (0..taken / 2).step_by(100) {
@@ -475,7 +481,7 @@ fn a_leader_with_no_memory_to_spare_serves_older_changes_from_its_disk() {
         let mut trio = Trio::new();
         let [leader, ..] = trio.roles();
         trio.write(leader, "first");
-        trio.machine_mut(leader).env.limits.checkpoint_interval = std::time::Duration::from_millis(20);
+        trio.machine_mut(leader).env.net.cx.limits.checkpoint_interval = std::time::Duration::from_millis(20);
         let since =
             trio.machine(leader).replicas.get(GROUP).unwrap().core().state.ledger.last_revision().next();
         let feed = || Op::Changes(Box::new(Changes::since(Scan::of(&Fences::all()), since)));

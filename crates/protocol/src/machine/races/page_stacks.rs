@@ -30,7 +30,7 @@ fn cluster_with(leaves: usize) -> Trio {
 fn cache_nothing(trio: &mut Trio, id: MachineId) {
     let env = &mut trio.machine_mut(id).env;
     env.storage.cache = Cache::new(0);
-    env.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
+    env.net.cx.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
 }
 
 fn put(trio: &mut Trio, leaf: usize, n: usize) -> RequestId {

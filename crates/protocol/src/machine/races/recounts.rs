@@ -17,11 +17,11 @@ fn cluster(cache_bytes: usize, seals: bool) -> Trio {
     let mut trio = Trio::with(Settings { leaf_records: 32, ..Settings::default() });
     for id in trio.roles() {
         let env = &mut trio.machine_mut(id).env;
-        (env.storage.cache, env.limits.checkpoint_interval) =
+        (env.storage.cache, env.net.cx.limits.checkpoint_interval) =
             (Cache::new(cache_bytes), Duration::from_millis(100));
         if seals {
-            env.limits.segment_leaves = 8;
-            (env.limits.unsealed_nodes, env.limits.cold_after) = (0, Duration::from_secs(1));
+            env.net.cx.limits.segment_leaves = 8;
+            (env.net.cx.limits.unsealed_nodes, env.net.cx.limits.cold_after) = (0, Duration::from_secs(1));
         }
     }
     put_all(&mut trio, 0..SCANS, 1000);

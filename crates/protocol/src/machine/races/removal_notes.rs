@@ -58,7 +58,7 @@ fn a_restart_finds_the_same_notes_after_some_were_dropped_and_after_a_snapshot()
 fn notes_count_as_metadata_and_take_no_more_than_their_share_of_its_memory() {
     let mut trio = Trio::new();
     let [leader, small, _] = trio.roles();
-    trio.machine_mut(small).env.limits.metadata_bytes = 4 << 20;
+    trio.machine_mut(small).env.net.cx.limits.metadata_bytes = 4 << 20;
     delete_ranges(0..1000, leader, &mut trio);
     let (kept, all) = (notes_of(small, &trio), notes_of(leader, &trio));
     assert!((100..300).contains(&kept.len()) && kept.last() == all.last(), "{}", kept.len());

@@ -87,6 +87,7 @@ pub struct Trio {
     /// The last number given to a request or an incarnation.
     serial: u64,
     outcomes: BTreeMap<u64, Outcome>,
+    limits: Limits,
 }
 
 /// Returns starts that ascend, and are otherwise random, as the digest of incarnations needs them to be.
@@ -125,6 +126,7 @@ impl Trio {
             sent: Vec::new(),
             serial: 0,
             outcomes: BTreeMap::new(),
+            limits: Limits::default(),
         };
         machines.into_iter().for_each(|id| trio.boot(id, Disk::default()));
         for id in machines {
@@ -136,9 +138,15 @@ impl Trio {
     fn boot(&mut self, me: MachineId, mut disk: Disk) {
         self.serial += 1;
         let (start, roster) = (nth_start(self.serial), self.admissions[&me].clone());
-        let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: Limits::default() };
+        let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: self.limits };
         let machine = Machine::new(Time::ZERO, config, disk.recover());
         self.hosts.insert(me, Host { machine, disk, now: Time::ZERO, is_suspended: false });
+    }
+
+    /// Gives every machine these limits, now and at its later starts.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+        self.hosts.values_mut().for_each(|host| host.machine.env.net.cx.limits = limits);
     }
 
     /// Admits a fourth machine through `member`, for a test that needs somewhere to move a replica to.
@@ -345,7 +353,7 @@ impl Trio {
     pub fn submit_past_trail(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
         self.serial += 1;
         let request = Request::new(self.serial, op);
-        self.machine_mut(to).serve(client, request);
+        self.machine_mut(to).serve(client, &mut { request });
         RequestId(self.serial)
     }
 
@@ -385,11 +393,17 @@ impl Trio {
 
     #[track_caller]
     pub fn call_presenting(&mut self, seen: rightlink_wire::Seen, to: MachineId, op: Op) -> Outcome {
+        let request = self.submit_for_leader(seen, to, op);
+        self.wait(request)
+    }
+
+    /// Submits a request that no follower may serve.
+    pub fn submit_for_leader(&mut self, seen: rightlink_wire::Seen, to: MachineId, op: Op) -> RequestId {
         self.serial += 1;
         let request = Request { group: Some(GROUP), seen, ..Request::new(self.serial, op) };
         let host = self.host(to);
         host.machine.handle_request(host.now, ClientId(1), request);
-        self.wait(RequestId(self.serial))
+        RequestId(self.serial)
     }
 
     fn send_request(
@@ -406,6 +420,7 @@ impl Trio {
             id: self.serial,
             group: Some(GROUP),
             any_replica: true,
+            wants_neighbours: false,
             caller,
             time_left,
             seen: Default::default(),

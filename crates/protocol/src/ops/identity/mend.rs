@@ -10,7 +10,7 @@ use super::recover::reply;
 use crate::Index;
 use crate::admin::merge::{Mending, MergePage, Rebuilt};
 use crate::admin::recovery::{SOUND_PART_BYTES, end_of_part};
-use crate::env::Env;
+use crate::env::Storage;
 use crate::ops::records::unapplied::{self, Unapplied};
 use crate::ops::records::write;
 use crate::ops::{Applied, Proposals};
@@ -37,7 +37,7 @@ pub fn read(
     keys: &Fences,
     with_records: bool,
     state: &mut GroupState,
-    env: &mut Env,
+    storage: &mut Storage,
 ) -> Result<RecoveryReply, Unread> {
     let GroupState { nodes, ledger, .. } = state;
     let served = nodes.extent(Level::LEAF, Point::At(&keys.low)).and_then(|extent| extent.intersect(keys));
@@ -53,7 +53,7 @@ pub fn read(
     };
     let mut low = page.keys.low.clone();
     for passed in 1..=LEAVES_A_PAGE {
-        let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+        let (pages, cache) = (&mut storage.pages, &mut storage.cache);
         let (fences, records) =
             match nodes.fetch_part(Point::At(&low), 0, None, pages, cache).expect("it is served").1 {
                 Ok(part) => part,
@@ -131,7 +131,7 @@ pub fn plan(
     mending: &Mending,
     state: &mut GroupState,
     proposals: &Proposals,
-    env: &mut Env,
+    storage: &mut Storage,
 ) -> Result<Mending, Obstacle> {
     if !is_current(mending, state) {
         return Err(Obstacle::Outdated);
@@ -162,7 +162,7 @@ pub fn plan(
             changes.push(change);
             continue;
         }
-        let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+        let (pages, cache) = (&mut storage.pages, &mut storage.cache);
         let records = nodes.fetch_part(Point::At(change.key), 0, None, pages, cache).expect("it is served").1;
         let (fences, records) = records.map_err(Obstacle::Unread)?;
         if records.get(change.key).is_some_and(|own| own.revision >= since) {

@@ -16,7 +16,7 @@ use crate::admin::recovery::{RemnantExt, SOUND_PART_BYTES, SoundPart, end_of_par
 use crate::base::dated::TimeOfDay;
 use crate::base::identity::history::History;
 use crate::consensus::Consensus;
-use crate::env::{Env, Storage};
+use crate::env::{Context, Env, Storage};
 use crate::ops::records::revisions;
 use crate::ops::travel::{self, Event};
 use crate::ops::tree::{handoff, split};
@@ -198,7 +198,7 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
 }
 
 /// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.
-pub fn resume_if_over(state: &GroupState, proposals: &mut Proposals, env: &Env) {
+pub fn resume_if_over(state: &GroupState, proposals: &mut Proposals, env: &Context) {
     if let Some(recovery) = state.ledger.handoffs.paused_by()
         && env.roster.recoveries() >= recovery
         && env.roster.recovery().is_none()
@@ -236,7 +236,7 @@ pub fn list(
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
-        Listing::ForMerge { keys, with_records } => mend::read(keys, *with_records, state, env)?,
+        Listing::ForMerge { keys, with_records } => mend::read(keys, *with_records, state, &mut env.storage)?,
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);
             match page_of_leaves(keys, is_salvage, is_lost, state, env) {

@@ -8,8 +8,8 @@ use rightlink_wire::{
     DEPOT_BYTES, INDEX_START, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
 };
 
-use crate::message::entries::Entries;
 pub use crate::message::index::Position;
+use crate::state::entries::Entries;
 
 /// Returns the entries of the scans among these keys, in no order.
 pub fn of_records<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Entries {

@@ -13,13 +13,13 @@ use super::outbox::Outbox;
 use super::progress::Progress;
 use super::recent::RecentScans;
 use super::sorter::{Ending, Sorter};
+use super::spread::Spreader;
 use super::vacancy::VacancyCheck;
 use super::{IndexCommand, entry, hide, transfer};
 use crate::admin::IndexStatus;
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::env::Env;
-use crate::message::entries::Entries;
+use crate::env::{Context, Env, Storage};
 use crate::message::index::{Backlog, Backlogs, MAX_RECENT_SCANS, Parcels, Unindexed};
 use crate::message::query::{Ask, InternalQueryId, Query};
 use crate::ops::records::changes::{self, Source};
@@ -27,10 +27,11 @@ use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::tail::Tail;
 use crate::ops::{Command, Probe, Proposals};
 use crate::roster::{Change, IndexBuild};
+use crate::state::entries::Entries;
 use crate::state::{Debt, DebtId, GroupState, Leaf};
 use crate::{Format, Time};
 
-/// New records gather for this long. A lookup does not wait for that.
+/// New records gather for this long, and their entries are sent over as long. A lookup does not wait for that.
 const GATHER: Duration = Duration::from_millis(200);
 /// A round has at most about so many new records. No round begins while so many entries wait, which take some 4 MB.
 const MAX_WAITING: usize = 32_768;
@@ -51,6 +52,7 @@ pub struct Indexer {
     /// How far each debt has been put into the outbox.
     read_to: BTreeMap<DebtId, High>,
     sorter: Option<Sorter>,
+    spreader: Option<Spreader>,
     progress: Progress,
     recent: RecentScans,
     /// For the build that the roster wants.
@@ -90,9 +92,13 @@ impl Indexer {
             self.recent.forget_before(state.ledger.ext.indexed.since.max(tail.first()));
             self.outbox.tick();
             self.send_new(tail, state, env);
-            self.choose_sorter(state);
+            self.choose_sorter(state, env);
+            self.spreader.take_if(|spreader| spreader.is_over(env.now));
+            self.spreader
+                .iter_mut()
+                .for_each(|spreader| spreader.tick(self.build, &mut self.outbox, state, env));
             self.pay_debts(state, env);
-            env.wake_at(env.now);
+            env.net.wake_at(env.now);
         }
     }
 
@@ -105,7 +111,7 @@ impl Indexer {
 
     fn poll_while_on(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
         if let Some(sorter) = &mut self.sorter {
-            match sorter.poll(&mut self.outbox, state, env) {
+            match sorter.poll(self.spreader.is_none(), &mut self.outbox, state, env) {
                 Ending::GoesOn => {}
                 Ending::Paid(end) => {
                     self.read_to.insert(sorter.debt, end);
@@ -120,6 +126,7 @@ impl Indexer {
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
         self.outbox.handle_errand(id, outcome);
         self.sorter.iter_mut().for_each(|sorter| sorter.handle_errand(id, outcome));
+        self.spreader.iter_mut().for_each(|spreader| spreader.handle_errand(id, outcome));
         self.vacancy.1.handle_errand(id, outcome);
     }
 
@@ -131,7 +138,7 @@ impl Indexer {
         write: &Write,
         state: &GroupState,
         proposals: &Proposals,
-        env: &Env,
+        env: &Context,
     ) -> bool {
         let may_put = || write.value().is_some() || matches!(write, Write::Fill(_));
         state.ledger.ext.indexed.build.is_on()
@@ -176,8 +183,10 @@ impl Indexer {
             if self.vacancy.0 != wanted {
                 self.vacancy = (wanted, VacancyCheck::default());
             }
-            let firsts =
-                [first_key_in_range(state, env), self.vacancy.1.poll(state.group(), self.build, env)];
+            let firsts = [
+                first_key_in_range(state, &mut env.storage),
+                self.vacancy.1.poll(state.group(), self.build, env),
+            ];
             self.is_blocked = firsts.iter().flatten().any(Option::is_some);
             if self.is_blocked || firsts.contains(&None) || is_writing {
                 return;
@@ -187,7 +196,7 @@ impl Indexer {
         self.switching = Some(proposals.probe());
     }
 
-    fn send_new(&mut self, tail: &Tail, state: &GroupState, env: &Env) {
+    fn send_new(&mut self, tail: &Tail, state: &GroupState, env: &Context) {
         self.sent_to = self.sent_to.max(state.ledger.ext.indexed.since);
         let mut next = state.ledger.last_revision().next();
         if self.sent_to >= next || self.outbox.len() >= MAX_WAITING {
@@ -205,12 +214,13 @@ impl Indexer {
                 self.gather_until = env.now + GATHER;
             }
             let entries = entry::of_records(puts.into_iter().map(|(_, key)| key));
-            self.outbox.push(&entries, IndexCommand::Advance(self.build, next));
+            let span = self.gather_until.max(env.now) - env.now;
+            self.outbox.push_paced(&entries, IndexCommand::Advance(self.build, next), env.now, span);
             self.sent_to = next;
         }
     }
 
-    fn choose_sorter(&mut self, state: &GroupState) {
+    fn choose_sorter(&mut self, state: &GroupState, env: &mut Env) {
         let debt = debt_to_sort(state);
         self.sorter.take_if(|sorter| debt.is_none_or(|debt| debt.id != sorter.debt));
         if self.sorter.is_none()
@@ -219,6 +229,9 @@ impl Indexer {
             // It is for the debt's first keys, and this leader may have paid those since.
             let payment = state.ledger.ext.sorted_payment.as_ref();
             let earlier = payment.filter(|payment| payment.debt == debt && !self.read_to.contains_key(&debt));
+            if payment.is_none() && keys == Fences::all() {
+                self.spreader = Spreader::new(&state.nodes, env);
+            }
             self.sorter = Some(Sorter::new(self.build, debt, keys, earlier));
         }
     }
@@ -280,7 +293,7 @@ impl Indexer {
     }
 
     /// Does the same for the lookups of a shared round.
-    pub fn backlogs(&mut self, parcels: &Parcels, tail: &Tail, state: &GroupState, env: &Env) -> Outcome {
+    pub fn backlogs(&mut self, parcels: &Parcels, tail: &Tail, state: &GroupState, env: &Context) -> Outcome {
         let (since, last) = (state.ledger.ext.indexed.since, state.ledger.last_revision());
         let unindexed = match planted!(LookupIgnoresBacklog) {
             true => Unindexed::default(),
@@ -314,7 +327,7 @@ impl Indexer {
         }
     }
 
-    fn lag(&self, state: &GroupState, env: &Env) -> Option<Duration> {
+    fn lag(&self, state: &GroupState, env: &Context) -> Option<Duration> {
         let is_sound =
             self.build == state.ledger.ext.indexed.build && !state.ledger.ext.needs_another_build();
         self.progress.lag(state, env).filter(|_| is_sound && self.build.is_on())
@@ -327,7 +340,7 @@ impl Indexer {
     }
 
     /// Says how far it has come, for operators. Debts are soon paid, so with some it gives the lag of what was known before them.
-    pub fn status(&self, state: &GroupState, env: &Env) -> Option<IndexStatus> {
+    pub fn status(&self, state: &GroupState, env: &Context) -> Option<IndexStatus> {
         let indexed = &state.ledger.ext.indexed;
         (env.format() >= Format::V10 && indexed.build.is_on() && self.build == indexed.build).then(|| {
             let is_building = indexed.least_owed(&Fences::all()) == Revision::NONE;
@@ -395,10 +408,10 @@ fn records_owed(state: &GroupState) -> u64 {
 }
 
 /// Returns the first key that the group has in the index's range, if any, or `None` while a leaf is being read.
-fn first_key_in_range(state: &GroupState, env: &mut Env) -> Option<Option<Key>> {
+fn first_key_in_range(state: &GroupState, storage: &mut Storage) -> Option<Option<Key>> {
     let range = super::range(&state.ledger);
     for leaf in state.nodes.overlapping(Level::LEAF, &range) {
-        if let Some(first) = leaf.image(&mut env.storage.pages).ok()?.leaf()?.within(&range).next() {
+        if let Some(first) = leaf.image(&mut storage.pages).ok()?.leaf()?.within(&range).next() {
             return Some(Some(first.key.into()));
         }
     }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use rightlink_tree::Records;
 
-use crate::message::entries::head_of;
 use crate::persist::{Page, Pages, Unread};
+use crate::state::entries::head_of;
 
 /// Entries in their order, in parts of which none is empty.
 #[derive(Default)]

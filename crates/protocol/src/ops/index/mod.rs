@@ -8,34 +8,39 @@
 pub mod entry;
 pub mod hide;
 mod indexer;
+mod intake;
 mod merge;
 mod outbox;
 mod pace;
 mod progress;
 mod recent;
 mod sorter;
+mod spread;
 mod sweep;
 mod transfer;
 mod vacancy;
 
-use rightlink_tree::{Fences, High, Key, Level, Point, Record, Revision};
+use rightlink_tree::{Fences, High, Key, Level, Point, Revision, VISITS, Visit};
 use rightlink_wire::{Outcome, index_keys, reserved_keys};
 use serde::{Deserialize, Serialize};
 
 pub use self::indexer::Indexer;
+pub use self::intake::Intake;
+pub use self::outbox::ENTRIES_A_QUERY;
 pub use self::pace::Reaches;
 pub use self::progress::Mark;
 pub use self::sweep::IndexSweep;
 pub use self::transfer::{
     Handed, build_of, make_way, may_have_records, note_letting_go, records_among, take_over,
 };
-use super::records::{clear, write};
+use super::records::clear;
 use super::{Applied, Command, Proposals};
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::message::entries::Entries;
 use crate::roster::IndexBuild;
-use crate::state::{DebtId, GroupMeta, GroupState, Node, Nodes, Pins, SortedPayment};
+use crate::state::entries::Entries;
+use crate::state::leaves::redo;
+use crate::state::{DebtId, GroupMeta, GroupState, Node, Nodes, SortedPayment};
 use crate::{Format, Index};
 
 /// All but the first are for one build, and do nothing in another.
@@ -105,22 +110,29 @@ fn store<'a>(
     at: Index,
     state: &mut GroupState,
 ) -> Applied {
-    let (mut entries, mut stored) = (entries.peekable(), Vec::new());
-    let is_current = build == state.ledger.ext.indexed.build;
-    while let Some(first) = entries.next() {
-        let put_all = |leaf: &mut Node| {
-            let mut next = Some(first);
-            while let Some(entry) = next {
-                write::change_leaf(Record::new(entry, Some(&[])), Revision::NONE, leaf, Pins::NONE);
-                stored.push(true);
-                next = entries.next_if(|&entry| is_in_same_leaf(entry, first, leaf.fences()));
-            }
-        };
-        if first.is_empty()
-            || !is_current
-            || state.nodes.edit(Level::LEAF, Point::At(first), at, put_all).is_none()
-        {
-            stored.push(false);
+    let (entries, nodes) = (Vec::from_iter(entries), &mut state.nodes);
+    let (mut stored, mut rest) = (Vec::with_capacity(entries.len()), &entries[..]);
+    let (is_current, may_defer) =
+        (build == state.ledger.ext.indexed.build, state.ledger.format() >= Format::V10);
+    let mut prefetched = 0;
+    while let Some(&first) = rest.first() {
+        if stored.len() >= prefetched {
+            nodes.prefetch(rest.iter().map(|&entry| (entry, Visit::Write)));
+            prefetched = stored.len() + VISITS;
+        }
+        let leaf =
+            (is_current && !first.is_empty()).then(|| nodes.open(Level::LEAF, Point::At(first))).flatten();
+        let is_alike =
+            |entry| leaf.as_ref().is_some_and(|leaf| is_in_same_leaf(entry, first, leaf.node().fences()));
+        let own;
+        (own, rest) = rest.split_at(1 + rest[1..].iter().take_while(|entry| is_alike(entry)).count());
+        stored.extend(own.iter().map(|_| leaf.is_some()));
+        let put_all = |leaf: &mut Node| own.iter().for_each(|entry| redo::put_entry(entry, leaf));
+        let Some(leaf) = leaf else { continue };
+        if !may_defer {
+            leaf.edit(at, put_all);
+        } else if leaf.edit_deferring(at, put_all) {
+            own.iter().for_each(|entry| nodes.redo_mut().push(at, entry));
         }
     }
     Applied::Done(Outcome::Admin(codec::encode(&stored).into()))
@@ -130,7 +142,7 @@ fn is_in_same_leaf(entry: &[u8], other: &[u8], leaf: &Fences) -> bool {
     entry >= other && leaf.high.is_above(entry)
 }
 
-/// Returns the command that stores those of the entries for which the group `can_take` some. That is asked once for each leaf.
+/// Returns the command that stores those of the entries for which the group `can_take` some. That is asked once for each leaf, with its number of entries.
 ///
 /// A leaf is first cut so that no part gets more than `most_a_leaf`. Otherwise a build would put tens of thousands into it before
 /// its split was committed, each between two others.
@@ -140,7 +152,7 @@ pub fn storing<'a>(
     most_a_leaf: usize,
     GroupState { nodes, ledger, .. }: &mut GroupState,
     proposals: &mut Proposals,
-    mut can_take: impl FnMut(Point<'_>, &mut Nodes) -> bool,
+    mut can_take: impl FnMut(Point<'_>, usize, &mut Nodes) -> bool,
 ) -> IndexCommand {
     let (mut entries, mut taken, mut of_leaf) = (entries.peekable(), Entries::default(), Vec::new());
     while let Some(first) = entries.next() {
@@ -150,7 +162,7 @@ pub fn storing<'a>(
         of_leaf.push(first);
         of_leaf.extend(std::iter::from_fn(|| entries.next_if(is_alike)));
         let may_cut = leaf.is_some_and(|leaf| !leaf.is_segment());
-        let is_taken = leaf.is_some() && can_take(Point::At(first), nodes);
+        let is_taken = leaf.is_some() && can_take(Point::At(first), of_leaf.len(), nodes);
         of_leaf.iter().for_each(|entry| taken.push(if is_taken { entry } else { &[] }));
         let parts = if is_taken && may_cut { of_leaf.len().div_ceil(most_a_leaf) } else { 1 };
         for place in (1..parts).map(|part| part * of_leaf.len() / parts) {

@@ -2,22 +2,23 @@
 //! what the sender logs, until too many wait.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use rightlink_tree::{GroupId, Key};
 use rightlink_wire::Outcome;
 
 use super::IndexCommand;
-use crate::Format;
 use crate::base::codec;
-use crate::env::Env;
-use crate::message::entries::Entries;
+use crate::env::Network;
 use crate::message::index::IndexAsk;
 use crate::message::query::{InternalQuery, InternalQueryId};
 use crate::ops::{Command, Proposals};
 use crate::roster::IndexBuild;
+use crate::state::entries::Entries;
+use crate::{Format, Time};
 
 /// Each may be for another leaf, so that storing them takes most of a millisecond.
-const ENTRIES_A_QUERY: usize = 256;
+pub const ENTRIES_A_QUERY: usize = 256;
 const QUERIES_IN_FLIGHT: usize = 16;
 
 #[derive(Default)]
@@ -26,6 +27,8 @@ pub struct Outbox {
     /// rounds up to it are.
     rounds: VecDeque<(usize, IndexCommand)>,
     first_round: u64,
+    /// Each with the time from which it is ready.
+    paced: VecDeque<(Time, Batch)>,
     ready: VecDeque<Batch>,
     in_flight: BTreeMap<InternalQueryId, Batch>,
     /// Their last query stored none of them, so they wait for a tick.
@@ -52,11 +55,18 @@ impl Outbox {
         self.entries + self.rounds.len()
     }
 
-    /// Adds a round, and the command that will say that it is done.
+    /// Adds a round, and the command that will say that it is done. The rounds before it are no longer paced.
     pub fn push(&mut self, entries: &Entries, done: IndexCommand) {
+        self.push_paced(entries, done, Time::ZERO, Duration::ZERO);
+    }
+
+    /// Does the same, but spreads its queries over a `span`, so that clients' requests do not wait behind them all.
+    pub fn push_paced(&mut self, entries: &Entries, done: IndexCommand, now: Time, span: Duration) {
+        self.ready.extend(self.paced.drain(..).map(|(_, batch)| batch));
         let sorted = entries.sorted();
-        let round = self.begin_round(sorted.len(), done);
-        self.ready.extend(sorted.chunks(ENTRIES_A_QUERY).map(|entries| Batch::of(round, entries)));
+        let (round, batches) = (self.begin_round(sorted.len(), done), sorted.chunks(ENTRIES_A_QUERY));
+        let gap = span / batches.len().max(1) as u32;
+        self.paced.extend((0..).zip(batches).map(|(place, it)| (now + place * gap, Batch::of(round, it))));
     }
 
     /// Does the same for some entries that are neighbours in the index, and so go in one query. Returns their number.
@@ -78,8 +88,12 @@ impl Outbox {
     }
 
     /// Sends what it may, and proposes the commands of the rounds that are done.
-    pub fn poll(&mut self, group: GroupId, build: IndexBuild, proposals: &mut Proposals, env: &mut Env) {
-        while self.in_flight.len() < QUERIES_IN_FLIGHT
+    pub fn poll(&mut self, group: GroupId, build: IndexBuild, proposals: &mut Proposals, env: &mut Network) {
+        let due = self.paced.partition_point(|&(ready_at, _)| ready_at <= env.now);
+        self.ready.extend(self.paced.drain(..due).map(|(_, batch)| batch));
+        self.paced.front().into_iter().for_each(|&(ready_at, _)| env.wake_at(ready_at));
+        // Otherwise all that waits would be sent and refused in each tick.
+        while self.in_flight.len() + self.refused.len() < QUERIES_IN_FLIGHT
             && let Some(batch) = self.ready.pop_front()
         {
             let ask = match env.format() >= Format::V10 {

@@ -12,7 +12,7 @@ use rightlink_wire::Outcome;
 
 use crate::Time;
 use crate::base::codec;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::index::IndexAsk;
 use crate::message::query::{InternalQuery, InternalQueryId};
 
@@ -49,7 +49,7 @@ impl Pace {
     }
 
     /// Tells the `reach`, if that is due.
-    pub fn poll(&mut self, group: GroupId, reach: impl FnOnce() -> High, env: &mut Env) {
+    pub fn poll(&mut self, group: GroupId, reach: impl FnOnce() -> High, env: &mut Network) {
         if let Some(limit) = self.answer.take() {
             (self.limit, self.heard_at) = (limit, env.now);
         }

@@ -12,7 +12,7 @@ use crate::TimeOfDay;
 use crate::base::clock::{ROUNDING_MS, greatest_drift};
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::Context;
 use crate::state::GroupState;
 
 /// With more, the latest is replaced, and the lag is overstated for a while.
@@ -24,7 +24,7 @@ const MAX_MARKS: usize = 64;
 pub struct Mark(i64);
 
 impl Mark {
-    pub fn now(env: &Env) -> Mark {
+    pub fn now(env: &Context) -> Mark {
         Mark(env.clock.after_gaps(env.clock.read(env.now)).0 as i64)
     }
 
@@ -33,7 +33,7 @@ impl Mark {
     }
 
     /// Returns no less than the time that has passed since.
-    pub fn age(self, env: &Env) -> Duration {
+    pub fn age(self, env: &Context) -> Duration {
         let now = env.clock.after_gaps(env.clock.read_latest(env.now)).0 as i64;
         let age = Duration::from_millis(now.saturating_sub(self.0).max(0) as u64 + ROUNDING_MS);
         age + greatest_drift(age)
@@ -54,7 +54,7 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn tick(&mut self, state: &GroupState, env: &Env) {
+    pub fn tick(&mut self, state: &GroupState, env: &Context) {
         self.note_time_of_day(state, env.time_of_day);
         let last = state.ledger.last_revision();
         if self.marks.len() == MAX_MARKS || self.marks.back().is_some_and(|&(_, revision)| revision == last) {
@@ -76,7 +76,7 @@ impl Progress {
     }
 
     /// Returns a span such that all the group's records that were acknowledged longer ago have their entries, if it knows one.
-    pub fn lag(&self, state: &GroupState, env: &Env) -> Option<Duration> {
+    pub fn lag(&self, state: &GroupState, env: &Context) -> Option<Duration> {
         let indexed = &state.ledger.ext.indexed;
         if indexed.since > state.ledger.last_revision() && indexed.debts.is_empty() {
             return Some(Duration::ZERO);
@@ -84,7 +84,7 @@ impl Progress {
         self.reached_mark(state).map(|mark| mark.age(env))
     }
 
-    pub fn last_known_lag(&self, env: &Env) -> Option<Duration> {
+    pub fn last_known_lag(&self, env: &Context) -> Option<Duration> {
         self.passed.map(|mark| mark.age(env))
     }
 

@@ -15,11 +15,11 @@ use super::merge::{Merge, Run};
 use super::outbox::Outbox;
 use super::pace::Pace;
 use super::{IndexCommand, entry};
-use crate::env::Env;
-use crate::message::entries::Entries;
+use crate::env::{Env, Network, Storage};
 use crate::message::query::InternalQueryId;
 use crate::persist::Unread;
 use crate::roster::IndexBuild;
+use crate::state::entries::Entries;
 use crate::state::{DebtId, GroupState, SortedPayment};
 
 /// These are multiples and parts of [`Limits::run_bytes`](crate::Limits::run_bytes). A run has 8 MiB, in pages of 32 KiB, and a query
@@ -108,14 +108,21 @@ impl Sorter {
         self.pace.iter_mut().for_each(|pace| pace.handle_errand(id, outcome));
     }
 
-    pub fn poll(&mut self, outbox: &mut Outbox, state: &mut GroupState, env: &mut Env) -> Ending {
+    /// It only sorts until it `may_send`.
+    pub fn poll(
+        &mut self,
+        may_send: bool,
+        outbox: &mut Outbox,
+        state: &mut GroupState,
+        env: &mut Env,
+    ) -> Ending {
         if self.pages_left > 0 && self.awaited.is_none_or(|unread| !env.storage.pages.is_still(unread)) {
             self.awaited = None;
             match self.step(state, env) {
                 Ok(0) => {}
                 Ok(pages) => {
                     self.pages_left = self.pages_left.saturating_sub(pages);
-                    env.wake_at(env.now);
+                    env.net.wake_at(env.now);
                 }
                 Err(Unread::Damaged(_)) => return Ending::Spoilt,
                 Err(unread) => self.awaited = Some(unread),
@@ -129,7 +136,9 @@ impl Sorter {
             };
             pace.poll(state.group(), reach, env);
         }
-        self.send(outbox, env);
+        if may_send {
+            self.send(outbox, env);
+        }
         if is_merged && self.ready.is_empty() {
             outbox.push(&Entries::default(), IndexCommand::Pay(self.build, self.debt, self.end.clone()));
             return Ending::Paid(self.end.clone());
@@ -141,7 +150,7 @@ impl Sorter {
     fn step(&mut self, state: &mut GroupState, env: &mut Env) -> Result<usize, Unread> {
         let page_bytes = env.limits.run_bytes.div_ceil(PAGE_DIVISOR);
         if self.merge.is_some() {
-            self.fill_queries(page_bytes, env)
+            self.fill_queries(page_bytes, &mut env.storage)
         } else if self.spilling.is_some() {
             self.spill(page_bytes, env)
         } else if self.piece_bytes >= RUN_MULTIPLE * env.limits.run_bytes {
@@ -180,7 +189,7 @@ impl Sorter {
     fn spill(&mut self, page_bytes: usize, env: &mut Env) -> Result<usize, Unread> {
         let pages = &mut env.storage.pages;
         let (merge, run) = self.spilling.as_mut().expect("its caller has looked");
-        if pages.is_store_busy() || env.health.disk_full {
+        if pages.is_store_busy() || env.net.health.disk_full {
             return Ok(0);
         }
         for _ in 0..PAGES_A_POLL {
@@ -195,12 +204,12 @@ impl Sorter {
         Ok(PAGES_A_POLL)
     }
 
-    fn fill_queries(&mut self, page_bytes: usize, env: &mut Env) -> Result<usize, Unread> {
+    fn fill_queries(&mut self, page_bytes: usize, storage: &mut Storage) -> Result<usize, Unread> {
         let (merge, (entries, bytes)) =
             (self.merge.as_mut().expect("its caller has looked"), &mut self.filling);
         let mut filled = 0;
         while filled < PAGES_A_POLL && self.ready.len() < READY_QUERIES && !merge.is_done() {
-            merge.drain(&mut env.storage.pages, |entry| {
+            merge.drain(&mut storage.pages, |entry| {
                 entries.push(entry);
                 *bytes += entry.len();
                 *bytes < page_bytes
@@ -212,7 +221,7 @@ impl Sorter {
         Ok(filled)
     }
 
-    fn send(&mut self, outbox: &mut Outbox, env: &mut Env) {
+    fn send(&mut self, outbox: &mut Outbox, env: &mut Network) {
         let may_go = |first: &[u8]| self.pace.as_ref().is_none_or(|pace| pace.allows(first, env.now));
         let mut has_sent = false;
         while outbox.len() < MOST_WAITING

@@ -17,7 +17,7 @@ use rightlink_wire::{
 use super::entry;
 use crate::admin::{AdminReply, PurgeProgress};
 use crate::base::ids::HandoffNumber;
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::records::expire::Expiry;
 use crate::ops::records::read::{Miss, Reader};
@@ -91,7 +91,11 @@ impl IndexSweep {
                     let next_pass_at = env.now + retention.span / PASSES_A_RETENTION;
                     (self.cursor, self.next_pass_at) = (Some(INDEX_START.into()), next_pass_at);
                 }
-                self.gather(|record| retention.has_expired(record, horizon), &mut state.nodes, env);
+                self.gather(
+                    |record| retention.has_expired(record, horizon),
+                    &mut state.nodes,
+                    &mut env.storage,
+                );
             }
             let is_urgent = !self.nominees.is_empty();
             for entry in std::mem::take(&mut self.nominees) {
@@ -150,7 +154,7 @@ impl IndexSweep {
     }
 
     /// Reads the next few leaves for candidates.
-    fn gather(&mut self, is_old: impl Fn(&[u8]) -> bool, nodes: &mut Nodes, env: &mut Env) {
+    fn gather(&mut self, is_old: impl Fn(&[u8]) -> bool, nodes: &mut Nodes, storage: &mut Storage) {
         let mut reads = 0..ENTRIES_READ_A_TICK;
         for _ in 0..LEAVES_A_TICK {
             let rest =
@@ -162,7 +166,7 @@ impl IndexSweep {
                 return;
             };
             self.cursor = keys.high.key().cloned();
-            match nodes.fetch(Point::At(&keys.low), &mut env.storage.pages, &mut env.storage.cache) {
+            match nodes.fetch(Point::At(&keys.low), &mut storage.pages, &mut storage.cache) {
                 Some((leaf, Ok(records))) => {
                     for entry in records.within(&keys).map(|entry| entry.key) {
                         if self.candidates.len() >= CANDIDATES_A_BATCH || reads.next().is_none() {
@@ -176,7 +180,7 @@ impl IndexSweep {
                 }
                 Some((_, Err(Unread::Reading(_)))) => {
                     let coming = nodes.overlapping(Level::LEAF, &rest).take(LEAVES_A_TICK);
-                    read_ahead(coming.take_while(|leaf| !leaf.is_segment()), &mut env.storage.pages);
+                    read_ahead(coming.take_while(|leaf| !leaf.is_segment()), &mut storage.pages);
                     self.cursor = Some(keys.low);
                     return;
                 }

@@ -10,7 +10,7 @@ use rightlink_tree::{GroupId, Key};
 use rightlink_wire::{Op, Outcome, RESERVED_START, Scan};
 
 use crate::Time;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::index::IndexAsk;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::roster::IndexBuild;
@@ -29,7 +29,7 @@ pub struct VacancyCheck {
 
 impl VacancyCheck {
     /// Scans the range again and again. Once a scan has ended, it returns the first key that the latest found.
-    pub fn poll(&mut self, group: GroupId, own: IndexBuild, env: &mut Env) -> Option<Option<Key>> {
+    pub fn poll(&mut self, group: GroupId, own: IndexBuild, env: &mut Network) -> Option<Option<Key>> {
         if self.in_flight.is_none() && (self.cursor.is_some() || env.now >= self.next_scan_at) {
             let from = self.cursor.take().unwrap_or(Bytes::from_static(RESERVED_START));
             let scan = Scan { from, to: None, reverse: false, max_rows: 1, max_bytes: 1 };

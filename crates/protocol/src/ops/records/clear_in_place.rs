@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{clear, logged, write};
 use crate::base::places::Places;
-use crate::env::Env;
+use crate::env::{Context, Env, Storage};
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::{Applied, Proposals, WriteEffect};
 use crate::state::{Attempt, GroupState, Node, Nodes};
@@ -56,10 +56,14 @@ impl ClearInPlace {
     }
 
     /// `coming` is from [`keys_to_be_stored`]. Returns `None` while the leaf is being read.
-    fn plan(query: &Query, coming: &[&[u8]], nodes: &mut Nodes, env: &mut Env) -> Option<ClearInPlace> {
+    fn plan(
+        query: &Query,
+        coming: &[&[u8]],
+        nodes: &mut Nodes,
+        storage: &mut Storage,
+    ) -> Option<ClearInPlace> {
         let range = range_of(query);
-        let (leaf, records) =
-            nodes.fetch(Point::At(&range.low), &mut env.storage.pages, &mut env.storage.cache)?;
+        let (leaf, records) = nodes.fetch(Point::At(&range.low), &mut storage.pages, &mut storage.cache)?;
         let mut fences = leaf.fences().intersect(&range)?;
         let coming = coming[coming.partition_point(|&key| key < &range.low[..])..].iter().copied();
         let coming = coming.take_while(|key| fences.covers(Point::At(key))).take(KEY_BYTES_A_STEP + 1);
@@ -92,12 +96,12 @@ pub struct Clears {
 }
 
 impl Clears {
-    pub fn has_room_for(&self, query: &Query, env: &Env) -> bool {
+    pub fn has_room_for(&self, query: &Query, env: &Context) -> bool {
         self.places.has_room_for(query.asker.holder(env.me))
     }
 
     /// Takes a range delete whose first key the group serves.
-    pub fn push(&mut self, query: Query, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+    pub fn push(&mut self, query: Query, state: &GroupState, proposals: &mut Proposals, env: &Context) {
         self.places.take(query.asker.holder(env.me));
         let (fences, nodes) = (range_of(&query), &state.nodes);
         if adds_leaves(&fences, nodes) && self.is_fragmented(&fences.low, nodes, env) {
@@ -120,7 +124,7 @@ impl Clears {
         let (here, elsewhere): (Vec<_>, Vec<_>) =
             std::mem::take(&mut self.waiting).into_iter().partition(is_here);
         let coming = keys_to_be_stored(proposals);
-        let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, env);
+        let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, &mut env.storage);
         let steps: Vec<_> = here.iter().map(plan).collect();
         for (query, step) in here.into_iter().zip(steps) {
             if env.is_too_late_for(&query) {
@@ -149,14 +153,14 @@ impl Clears {
     }
 
     /// Notes that the command which was proposed for `query` has been applied.
-    pub fn handle_applied(&mut self, query: &Query, env: &Env) {
+    pub fn handle_applied(&mut self, query: &Query, env: &Context) {
         if matches!(query.ask, Ask::Op(Op::Write { write: Write::Clear { .. }, .. })) {
             self.pending = self.pending.saturating_sub(1);
             self.places.give_back(query.asker.holder(env.me));
         }
     }
 
-    fn is_fragmented(&self, around: &Key, nodes: &Nodes, env: &Env) -> bool {
+    fn is_fragmented(&self, around: &Key, nodes: &Nodes, env: &Context) -> bool {
         let Limits { neighbours_of_a_clear: neighbours, small_leaf_divisor, .. } = env.limits;
         let limits = env.roster.settings.leaf_limits();
         let left = nodes.overlapping(Level::LEAF, &Fences::new(&[], Some(around))).rev().take(neighbours);

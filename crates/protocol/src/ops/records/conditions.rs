@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use super::unapplied::{Unapplied, only};
 use super::{atomic, fill, logged};
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::query::{Answer, Query, Question};
 use crate::ops::{Proposals, WriteEffect};
 use crate::state::{GroupState, Nodes};
@@ -46,11 +46,11 @@ enum Finding {
 }
 
 impl ConditionalWrites {
-    pub fn push(&mut self, query: Query, env: &mut Env) {
+    pub fn push(&mut self, query: Query, env: &mut Network) {
         self.keep(query, Met::new(), env);
     }
 
-    fn keep(&mut self, query: Query, met: Met, env: &mut Env) {
+    fn keep(&mut self, query: Query, met: Met, env: &mut Network) {
         if self.bytes > env.limits.queue_bytes || env.now - query.arrived >= LONGEST_WAIT {
             let reason = "the group's leader could not tell in time what record the key has";
             return env.answer(query, Answer::failed(FailureKind::Busy, reason));

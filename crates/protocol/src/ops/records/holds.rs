@@ -3,7 +3,7 @@
 use rightlink_tree::{Fences, Revision};
 
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::Context;
 use crate::ops::{Command, Proposals};
 use crate::state::{Cause, GroupMeta, GroupState, RemovalNotes};
 use crate::{Format, Retention};
@@ -15,7 +15,7 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn tick(&mut self, ledger: &GroupMeta, proposals: &mut Proposals, env: &Env) {
+    pub fn tick(&mut self, ledger: &GroupMeta, proposals: &mut Proposals, env: &Context) {
         let aim = env.roster.holds().map(|(_, hold)| hold.place.aim).max().unwrap_or_default();
         if aim > self.proposed.max(ledger.last_revision())
             && ledger.roster.is_none()
@@ -35,7 +35,7 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn of(state: &GroupState, env: &Env) -> Keeper {
+    pub fn of(state: &GroupState, env: &Context) -> Keeper {
         let held_from = env.roster.held_from(state.group(), env.clock.read(env.now));
         Keeper {
             held_from: held_from.filter(|_| !planted!(ExpiryIgnoresHolds)),

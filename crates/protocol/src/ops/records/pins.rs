@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::base::coverage::Coverage;
 use crate::base::planted::planted;
 use crate::codec;
-use crate::env::Env;
+use crate::env::Context;
 use crate::message::snapshots::{PinAsk, PinReport, PinStep};
 use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::state::{GroupMeta, GroupState, Pin};
@@ -29,6 +29,8 @@ impl PinCommand {
     /// Returns the command for a step, unless the group need only be read for that.
     pub fn of(step: &PinStep, ledger: &GroupMeta) -> Option<PinCommand> {
         match *step {
+            // A standby's clients read at it until the next point, whatever anybody asks.
+            PinStep::Keep(id, _) if ledger.ext.mandate.point() == Some(id) => None,
             PinStep::Pin(ref pin) => Some(PinCommand::Add(pin.clone())),
             PinStep::Keep(id, None) => Some(PinCommand::Keep(id, None)),
             PinStep::Keep(id, until) => ledger.ext.pins.get(id).map(|_| PinCommand::Keep(id, until)),
@@ -52,7 +54,7 @@ impl PinCommand {
                     pins.release(id);
                 }
             }
-            PinCommand::Lapse(now) => pins.lapse(now),
+            PinCommand::Lapse(now) => pins.lapse(now, ledger.ext.mandate.point()),
         }
         Applied::Done(Outcome::Admin(codec::encode(&named).into()))
     }
@@ -84,14 +86,18 @@ pub fn note_arrival(run: &Fact, GroupState { nodes, ledger, .. }: &mut GroupStat
 }
 
 /// Returns the answer to a step that has just been `applied` with this outcome, or that needed no command.
-pub fn report(ask: &PinAsk, applied: Option<Outcome>, state: &GroupState, env: &Env) -> Outcome {
+pub fn report(ask: &PinAsk, applied: Option<Outcome>, state: &GroupState, env: &Context) -> Outcome {
     let (nodes, held) = (&state.nodes, &state.ledger.ext.pins);
-    let pins = match (applied, &ask.step) {
+    let mut pins: Vec<Pin> = match (applied, &ask.step) {
         (Some(Outcome::Admin(named)), _) => codec::decode(&named).expect("this module has encoded them"),
         (Some(failure), _) => return failure,
         (None, PinStep::List) => held.overlapping(&ask.keys).cloned().collect(),
         (None, _) => Vec::new(),
     };
+    // An earlier release may have passed over a group that has none of the keys. A list still names its pin, so that it can be released.
+    if matches!(ask.step, PinStep::Keep(..)) {
+        pins.retain(|pin| nodes.extents_within(Level::LEAF, &pin.snapshot.keys).next().is_some());
+    }
     let extents = || nodes.extents_within(Level::LEAF, &ask.keys);
     let coverage = if ask.keys == Fences::all() { nodes.coverage().total() } else { checksum(extents()) };
     let report = PinReport {
@@ -119,9 +125,13 @@ pub struct PinExpiry {
 }
 
 impl PinExpiry {
-    pub fn tick(&mut self, ledger: &GroupMeta, proposals: &mut Proposals, env: &Env) {
+    pub fn tick(&mut self, ledger: &GroupMeta, proposals: &mut Proposals, env: &Context) {
         let now = env.clock.read(env.now);
-        if ledger.ext.pins.iter().any(|pin| pin.until < now)
+        if ledger
+            .ext
+            .pins
+            .iter()
+            .any(|pin| pin.until < now && Some(pin.snapshot.id) != ledger.ext.mandate.point())
             && self.proposed.is_none_or(|probe| proposals.has_applied(probe))
         {
             proposals.push(&Command::Pin(PinCommand::Lapse(now)));

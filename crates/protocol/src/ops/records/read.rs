@@ -45,7 +45,7 @@ impl<'a> Reader<'a> {
     #[inline]
     pub fn of_nodes(nodes: &'a mut Nodes, env: &'a mut Env) -> Reader<'a> {
         let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
-        let quiet_since = Index(nodes.edited_at().0.saturating_sub(env.limits.quiet_entries));
+        let quiet_since = Index(nodes.edited_at().0.saturating_sub(env.net.cx.limits.quiet_entries));
         Reader { nodes, pages, cache, quiet_since, view: None }
     }
 

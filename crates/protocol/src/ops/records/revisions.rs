@@ -11,7 +11,7 @@ use rightlink_tree::{Level, Point, Revision};
 use rightlink_wire::Outcome;
 
 use crate::admin::{AdminReply, RevisionCounter};
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::{Command, Proposals};
 use crate::roster::Change;
@@ -31,7 +31,7 @@ pub struct Leap {
 impl Leap {
     /// A current leader must call this before it proposes a write, or gives keys away.
     #[inline]
-    pub fn require(&mut self, term: Term, ledger: &GroupMeta, proposals: &mut Proposals, env: &Env) {
+    pub fn require(&mut self, term: Term, ledger: &GroupMeta, proposals: &mut Proposals, env: &Context) {
         if !self.is_proposed {
             self.is_proposed = true;
             // The number of a start is random, and no image holds the next.
@@ -148,6 +148,7 @@ mod tests {
             effect,
             is_conditional: false,
             digest: None,
+            turn: Default::default(),
         })
     }
 

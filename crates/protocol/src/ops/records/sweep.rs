@@ -13,7 +13,7 @@ use super::changes::Source;
 use super::read::Miss;
 use crate::Index;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::Context;
 use crate::ops::{Command, Proposals};
 use crate::persist::Unread;
 use crate::roster::{Roster, is_roster_group};
@@ -110,7 +110,13 @@ fn work_in(keys: &Fences, nodes: &Nodes) -> usize {
 }
 
 /// Says where `request` would find anything, without reading a leaf. The group has applied its log up to `applied`.
-pub fn activity(request: &Changes, watch: Watch, applied: Index, state: &GroupState, env: &Env) -> Outcome {
+pub fn activity(
+    request: &Changes,
+    watch: Watch,
+    applied: Index,
+    state: &GroupState,
+    env: &Context,
+) -> Outcome {
     if watch.unless_at == Some(applied.0) || (watch.unless_at.is_some() && planted!(WatchNeverLooksAgain)) {
         return Outcome::Swept(Box::new(Swept::Unchanged));
     }
@@ -170,7 +176,7 @@ fn code_of(counter: Counter, value: u64, roster: &Roster) -> Option<u64> {
 
 /// Proposes to take the group's counters up to the sweep's aim, as a handoff from the group that gave it would. Returns whether
 /// they have yet to get there.
-pub fn take_aim(sweep: &Sweep, state: &GroupState, proposals: &mut Proposals, env: &Env) -> bool {
+pub fn take_aim(sweep: &Sweep, state: &GroupState, proposals: &mut Proposals, env: &Context) -> bool {
     let Some(aim) = sweep.watch.and_then(|watch| watch.aim) else { return false };
     let checked = |counter, Signed { value, code }| {
         if code_of(counter, value, &env.roster) == Some(code) { value } else { 0 }

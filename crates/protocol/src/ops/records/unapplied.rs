@@ -3,9 +3,11 @@
 //! [Conditional writes](super::conditions) ask this in every poll, and tens of thousands of commands may be pending. So it is
 //! kept from poll to poll, and each command is noted only once. Nothing is noted while no such write waits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use rightlink_tree::{Fences, High, Key, Record};
+use smallvec::SmallVec;
 
 use super::expire::Expiry;
 use crate::base::planted::planted;
@@ -83,8 +85,8 @@ pub fn only(key: &[u8]) -> Fences {
 #[derive(Default)]
 struct Marks {
     by_low: BTreeMap<Key, (High, Offset)>,
-    /// The low keys of the same ranges, in the order in which they are forgotten.
-    by_offset: BTreeSet<(Offset, Key)>,
+    /// The low keys of the same ranges, in the order in which they are forgotten. Some have since been marked again.
+    by_offset: BTreeMap<Offset, SmallVec<[Key; 1]>>,
 }
 
 impl Marks {
@@ -95,21 +97,25 @@ impl Marks {
         }
         while let Some(low) = self.last_overlapping(&keys).cloned() {
             let (high, was) = self.by_low.remove(&low).expect("just found");
-            self.by_offset.remove(&(was, low.clone()));
             Fences { low, high }.without(&keys).for_each(|part| self.insert(part, was));
         }
         self.insert(keys, at);
     }
 
     fn insert(&mut self, keys: Fences, at: Offset) {
-        self.by_offset.insert((at, keys.low.clone()));
+        self.by_offset.entry(at).or_default().push(keys.low.clone());
         self.by_low.insert(keys.low, (keys.high, at));
     }
 
     fn forget_before(&mut self, offset: Offset) {
-        while self.by_offset.first().is_some_and(|&(at, _)| at < offset) {
-            let (_, low) = self.by_offset.pop_first().expect("just seen");
-            self.by_low.remove(&low);
+        while let Some(first) = self.by_offset.first_entry().filter(|first| *first.key() < offset) {
+            for low in first.remove() {
+                if let Entry::Occupied(mark) = self.by_low.entry(low)
+                    && mark.get().1 < offset
+                {
+                    mark.remove();
+                }
+            }
         }
     }
 
@@ -145,9 +151,9 @@ fn keys_are_marked_for_exactly_as_long_as_one_of_their_commands_is_unapplied() {
             assert_eq!(marks.last_overlapping(&asked).is_some(), expected, "{asked:?} at step {step}");
             overlaps += usize::from(expected);
         }
-        assert_eq!(marks.by_low.len(), marks.by_offset.len());
+        assert!(marks.by_low.iter().all(|(low, (_, at))| marks.by_offset[at].contains(low)));
     }
     assert!((2000..14_000).contains(&overlaps), "{overlaps}");
     marks.forget_before(Offset(u64::MAX));
-    assert!(marks.by_low.is_empty());
+    assert!(marks.by_low.is_empty() && marks.by_offset.is_empty());
 }

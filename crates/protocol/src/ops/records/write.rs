@@ -1,14 +1,14 @@
 //! Puts and deletes.
 
-use rightlink_tree::{Fences, Key, LeafRevisions, Level, Point, Record, Revision};
+use rightlink_tree::{Fences, Key, Level, Point, Record};
 use rightlink_wire::{Outcome, Stamp};
 
 use super::logged;
-use crate::base::dated::TimeOfDay;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::ops::{Applied, Command, Proposals};
-use crate::state::{Attempt, Body, Cause, Ending, GroupState, Node, Pins, Sessions, Verdict};
+pub use crate::state::change_leaf;
+use crate::state::{Attempt, Cause, Ending, GroupState, Sessions, Verdict};
 use crate::{Index, Limits, Moment, Time};
 
 const SWEEPS_A_SESSION_LIFE: u32 = 60;
@@ -48,33 +48,17 @@ pub fn apply(
     logged::answer(attempt, key, verdict, ending, state)
 }
 
-/// Makes a change that has this revision. A deletion leaves the revision only with the leaf.
-pub fn change_leaf(mut change: Record<'_>, revision: Revision, node: &mut Node, pins: &Pins) {
-    node.keep_record(change.key, pins);
-    node.ext.revisions = node.ext.revisions.join(if change.value.is_some() {
-        change.revision = revision;
-        LeafRevisions::of_put(revision)
-    } else {
-        LeafRevisions::of_erasure(revision)
-    });
-    if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
-        node.note_undated(change.key);
-    }
-    let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
-    leaf.write(change);
-}
-
 /// The leader's half: has the ids of clients that have stopped writing forgotten.
 pub struct SessionExpiry {
     sweep_at: Time,
 }
 
 impl SessionExpiry {
-    pub fn new(env: &Env) -> SessionExpiry {
+    pub fn new(env: &Context) -> SessionExpiry {
         SessionExpiry { sweep_at: env.now + env.limits.session_life / SWEEPS_A_SESSION_LIFE }
     }
 
-    pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+    pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Network) {
         if env.now >= self.sweep_at {
             *self = SessionExpiry::new(env);
             let fullest = env.load.session_memory.fullest(env.roster.members_of(state.group()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, Level, Point};
 
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::ops::records::clear;
 use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::persist::Unread;
@@ -54,14 +54,16 @@ impl Purger {
         let since = if dropped == self.dropped { self.clean.1 } else { Index(0) };
         let mut is_clean = true;
         for keys in &dropped {
-            match first_left(keys, since, &mut state.nodes, env) {
+            match first_left(keys, since, &mut state.nodes, &mut env.storage) {
                 Ok(Some(keys)) => {
                     proposals.push(&Command::Purge(keys));
                     self.step = Some(proposals.probe());
                     return env.hasten_background_work();
                 }
                 Ok(None) => {}
-                Err(_) => is_clean = false,
+                // The page would not be kept for a whole period.
+                Err(Unread::Reading(_)) => return env.hasten_background_work(),
+                Err(Unread::Damaged(_)) => is_clean = false,
             }
         }
         self.next_look_at = env.now + PERIOD;
@@ -76,7 +78,7 @@ fn first_left(
     keys: &Fences,
     since: Index,
     nodes: &mut Nodes,
-    env: &mut Env,
+    storage: &mut Storage,
 ) -> Result<Option<Fences>, Unread> {
     let is_suspect = |node: &&crate::state::Node| {
         !node.leaving && node.changed_at >= since && node.leaf().and_then(Leaf::exact_records) != Some(0)
@@ -87,7 +89,7 @@ fn first_left(
     for leaf in Vec::from_iter(suspects.map(|node| node.fences().clone())) {
         let own = leaf.intersect(keys).expect("they overlap");
         if own != leaf {
-            match nodes.fetch(Point::At(&own.low), &mut env.storage.pages, &mut env.storage.cache) {
+            match nodes.fetch(Point::At(&own.low), &mut storage.pages, &mut storage.cache) {
                 Some((_, Ok(records))) if records.within(&own).len() > 0 => {}
                 Some((_, Err(unread))) => {
                     verdict = Err(unread);

@@ -16,7 +16,7 @@ use std::time::Duration;
 use rightlink_tree::{Fact, FactMap, Fences, Header, Level, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::message::leaves::Run;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::{Applied, Command, Proposals};
@@ -120,7 +120,8 @@ impl Merger {
             // Neighbours that all moved left at the same moment would never meet.
             let patience = || env.now + PATIENCE + PATIENCE.mul_f64(env.rng.f64() / 2.0);
             let mut due = self.met_before.remove(&key).unwrap_or_else(patience);
-            if (env.now >= due || self.adopted.contains_key(&key)) && is_sparse(&key, nodes, env) {
+            if (env.now >= due || self.adopted.contains_key(&key)) && is_sparse(&key, nodes, &mut env.storage)
+            {
                 let node = nodes.get(&key).expect("the index is exact");
                 if let Some(left) = left_neighbour(node, nodes) {
                     if has_room(left, node.distinct_children(), nodes) {
@@ -149,7 +150,7 @@ impl Merger {
         stretch
     }
 
-    fn plead(&mut self, node: Fact, env: &mut Env) {
+    fn plead(&mut self, node: Fact, env: &mut Network) {
         self.pleas.push((Run::of(&node), env.now + PATIENCE));
         env.errands.push(InternalQuery {
             group: node.group,
@@ -159,7 +160,7 @@ impl Merger {
     }
 
     /// At the home of the keys just below `node`. Returns the run that this group is now ready for.
-    pub fn adopt(&mut self, node: &Fact, nodes: &Nodes, env: &mut Env) -> Option<Run> {
+    pub fn adopt(&mut self, node: &Fact, nodes: &Nodes, env: &mut Network) -> Option<Run> {
         let left = nodes.serving(node.level, Point::Below(&node.fences.low))?;
         let fits = left.fences().high.is(&node.fences.low) && has_room(left, 1, nodes);
         (fits && node.group != nodes.group()).then(|| {
@@ -177,9 +178,9 @@ impl Merger {
 }
 
 /// The size of a leaf on disk is only an estimate, so this is false until the leaf has been read.
-fn is_sparse((level, low): &NodeKey, nodes: &mut Nodes, env: &mut Env) -> bool {
+fn is_sparse((level, low): &NodeKey, nodes: &mut Nodes, storage: &mut Storage) -> bool {
     *level > Level::LEAF
-        || matches!(nodes.fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache), Some((_, Ok(all))) if all.is_empty())
+        || matches!(nodes.fetch(Point::At(low), &mut storage.pages, &mut storage.cache), Some((_, Ok(all))) if all.is_empty())
 }
 
 /// Whether the node is all that is left of its extent. An empty leaf at the head of a longer one stays: under

@@ -11,7 +11,7 @@ use rightlink_tree::{Fact, Fences, Point};
 use serde::{Deserialize, Serialize};
 
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::ops::{Applied, Command, Proposals};
 use crate::state::{Body, Node, NodeKey, Nodes};
@@ -98,7 +98,7 @@ pub struct Poster {
 }
 
 impl Poster {
-    pub fn tick(&mut self, nodes: &Nodes, env: &mut Env) {
+    pub fn tick(&mut self, nodes: &Nodes, env: &mut Network) {
         let from = self.resume_after.take().map_or(Bound::Unbounded, Bound::Excluded);
         let mut errands: Vec<(Duty, Vec<Fact>)> = Vec::new();
         let under_way: Vec<_> = self.in_flight.values().map(|(duty, run)| (*duty, span(run))).collect();
@@ -155,7 +155,7 @@ fn span(run: &[Fact]) -> Fact {
     run[0].about(Fences { low: run[0].fences.low.clone(), high: run[run.len() - 1].fences.high.clone() })
 }
 
-fn continues(run: &[Fact], fact: &Fact, env: &Env) -> bool {
+fn continues(run: &[Fact], fact: &Fact, env: &Context) -> bool {
     let last = &run[run.len() - 1];
     run.len() < env.limits.facts_a_post && last.level == fact.level && last.fences.high.is(&fact.fences.low)
 }

@@ -26,7 +26,7 @@ use super::handoff::Giver;
 use crate::admin::Chore;
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::identity::recover;
 use crate::ops::index::Handed;
@@ -93,7 +93,7 @@ pub struct Retirement {
 }
 
 impl Retirement {
-    pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+    pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Network) {
         self.is_retiring = env.roster.stage_of(state.group()) == Some(Stage::Retiring);
         let is_empty = self.is_retiring && state.nodes.iter().next().is_none();
         self.empty_since = self.empty_since.or(Some(env.now)).filter(|_| is_empty);
@@ -110,7 +110,7 @@ impl Retirement {
         }
     }
 
-    fn forget_removed(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+    fn forget_removed(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Context) {
         let (handoffs, edition) = (&state.ledger.handoffs, env.roster.edition);
         if self.tidy_in != edition || !handoffs.outgoing().is_empty() {
             self.tidy_in = edition;
@@ -122,7 +122,7 @@ impl Retirement {
         }
     }
 
-    fn close(&mut self, empty_since: Time, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+    fn close(&mut self, empty_since: Time, state: &GroupState, proposals: &mut Proposals, env: &mut Network) {
         let owing: Vec<_> = state.ledger.handoffs.uncleared(&self.cleared).collect();
         for &giver in &owing {
             handoff::send(state.group(), giver, HandoffMessage::Closing, env);
@@ -163,19 +163,19 @@ impl Retirement {
         };
         // A run is out of service from when it is let go, so it should not have to wait for the disk then.
         let waited = env.now - *self.loading_since.get_or_insert(env.now);
-        if (run.load(&mut state.nodes, env) || waited >= LOAD_PATIENCE)
+        if (run.load(&mut state.nodes, &mut env.storage) || waited >= LOAD_PATIENCE)
             && let Some(heir) = self.heir(env)
         {
             giver.offer(run.clone(), heir, None, &state.nodes, env);
             (self.offered, self.loading_since) = (Some((run, env.now)), None);
-            self.offer_at = env.load.throttle.spend(env.now, bytes);
+            self.offer_at = env.net.load.throttle.spend(env.now, bytes);
         }
     }
 
     /// The emptiest of a few groups that are drawn at random, so that groups which retire together choose apart.
-    fn heir(&mut self, env: &mut Env) -> Option<GroupId> {
+    fn heir(&mut self, env: &mut Network) -> Option<GroupId> {
         if self.heir.is_none_or(|(_, until)| env.now >= until) {
-            let open = env.roster.groups.keys().copied().filter(|&group| env.roster.is_open(group));
+            let open = env.cx.roster.groups.keys().copied().filter(|&group| env.cx.roster.is_open(group));
             let mut drawn = env.rng.choose_multiple(open, HEIRS_COMPARED);
             env.rng.shuffle(&mut drawn);
             // After a refusal any group will do, since the emptiest may be the one that refuses.

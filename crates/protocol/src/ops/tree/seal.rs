@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::split::Split;
 use crate::admin::Chore;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::message::leaves::Run;
 use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::state::{Body, Duties, Leaf, Node, Nodes, Past, Pins};
@@ -211,7 +211,7 @@ impl Sealer {
     }
 
     /// Returns an entry that is at least so old, as far as this leader knows.
-    fn entry_before(&self, age: Duration, env: &Env) -> Index {
+    fn entry_before(&self, age: Duration, env: &Context) -> Index {
         let older = self.edits.partition_point(|&(at, _)| env.now - at >= age);
         older.checked_sub(1).map_or(Index::default(), |last| self.edits[last].1)
     }
@@ -296,7 +296,7 @@ fn is_hurried(nodes: &Nodes, env: &Env) -> bool {
         && nodes.unsealed_count() > env.limits.unsealed_nodes
 }
 
-fn is_held(env: &Env) -> bool {
+fn is_held(env: &Context) -> bool {
     env.is_held(Chore::Moves) || env.is_held(Chore::Sealing)
 }
 
@@ -314,14 +314,14 @@ fn role(node: &Node, settled: Index, env: &Env) -> Role {
 }
 
 /// Returns how much of a segment the node would take.
-fn share(node: &Node, env: &Env) -> f32 {
+fn share(node: &Node, env: &Context) -> f32 {
     let size = node.leaf().map(Leaf::size).unwrap_or_default();
     let leaves = (size.records as f32 / env.roster.settings.leaf_records as f32).max(1.0);
     let bytes = size.bytes.max(node.ext.past.bytes() / 4);
     (leaves / env.limits.segment_leaves as f32).max(bytes as f32 / env.limits.segment_bytes as f32)
 }
 
-fn is_about_to_expire(node: &Node, env: &Env) -> bool {
+fn is_about_to_expire(node: &Node, env: &Context) -> bool {
     env.roster.retention_of(&node.fences().low).is_some_and(|retention| {
         let horizon = env.time_of_day.earlier_by(retention.span - ABOUT_TO_EXPIRE.min(retention.span / 4));
         let expired = retention.expired_range_from(&node.fences().low, horizon);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::ops::{Applied, Command, Proposals};
 use crate::persist::Unread;
 use crate::state::{Body, Duties, Leaf, Node, NodeKey, Nodes};
@@ -30,13 +30,13 @@ pub struct Split {
 
 impl Split {
     /// Returns the split that makes ordinary leaves of a segment with these records.
-    pub fn of_segment(segment: &Node, records: &Records, env: &Env) -> Split {
+    pub fn of_segment(segment: &Node, records: &Records, env: &Context) -> Split {
         let limits = env.roster.settings.leaf_limits();
         let is_too_large = limits.exceeded_by(records.len(), records.bytes());
         Split::new(segment, if is_too_large { leaf_cuts(records, limits) } else { Vec::new() }, env)
     }
 
-    fn new(node: &Node, mut cuts: Vec<Key>, env: &Env) -> Split {
+    fn new(node: &Node, mut cuts: Vec<Key>, env: &Context) -> Split {
         // The command must stay small. The last part then remains too large, and is split in its turn.
         codec::truncate_to(&mut cuts, env.limits.piece_bytes);
         Split { node: node.key(), version: node.header.version, cuts }
@@ -156,7 +156,7 @@ impl Splitter {
 
 /// `None` if reading a leaf shows that it is not too large after all.
 fn plan(key: &NodeKey, nodes: &mut Nodes, env: &mut Env) -> Result<Option<Split>, Unread> {
-    let (node, settings) = (nodes.get(key).expect("the node is here"), &env.roster.settings);
+    let (node, settings) = (nodes.get(key).expect("the node is here"), &env.net.cx.roster.settings);
     if let Some(children) = node.children() {
         return Ok(Some(Split::new(node, interior_cuts(children, settings.fanout as usize), env)));
     }

@@ -8,6 +8,8 @@ use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 /// In windows, from the middle of the last one. By then the cut and the handoff should be over, and the edge's clients
 /// should have heard of them and connected to the new leader.
 pub const LEAD: f64 = 3.5;
+/// The clients hear of it within so many of those windows, so that their handshakes do not all come at once.
+pub const NOTICE: f64 = 1.5;
 /// An overloaded leader allows only for the cut and the handoff.
 pub const LEAD_IN_A_HURRY: f64 = 1.0;
 /// The cut, the offer, the entry that lets go, the payload and the entry that takes it over each wait for a round of messages.

@@ -7,7 +7,7 @@
 use rightlink_tree::{Fences, GroupId, Level, Point};
 
 use crate::Moment;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::message::leaves::Run;
 use crate::ops::tree::handoff::Giver;
 use crate::ops::tree::partitions;
@@ -40,7 +40,7 @@ impl Dealer {
 }
 
 /// `None` if it is too early to say.
-fn deal(nodes: &Nodes, env: &Env) -> Option<Vec<(Run, GroupId)>> {
+fn deal(nodes: &Nodes, env: &Context) -> Option<Vec<(Run, GroupId)>> {
     let has_every_key = nodes.extent(Level::LEAF, Point::End) == Some(Fences::all());
     if !has_every_key || super::is_held(env) {
         return Some(Vec::new());

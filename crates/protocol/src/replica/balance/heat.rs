@@ -132,6 +132,10 @@ impl Heat {
         }
     }
 
+    pub fn forget_requests(&mut self) {
+        *self = Heat { edges: std::mem::take(&mut self.edges), ..Heat::new() };
+    }
+
     /// Notes that an edge is being handed to the group.
     pub fn expect_edge(&mut self, place: &Fences, now: Time) {
         let is_inside_depot = depot_around_scan(&place.low).is_some_and(|depot| place.high < depot.high);

@@ -18,7 +18,7 @@ mod transit;
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, High, Level, Point};
+use rightlink_tree::{Fences, GroupId, High, Key, Level, Point};
 use rightlink_wire::Stamp;
 
 use self::deal::Dealer;
@@ -33,18 +33,21 @@ use super::Core;
 use crate::admin::Chore;
 use crate::base::condition::Condition;
 use crate::cluster::load::Fullness;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::Message;
 use crate::message::leaves::Run;
 use crate::message::load::{Demand, Load, LoadExt, MoveProposal, Order, Orders, Reason, SpotDemand};
 use crate::ops::tree::handoff::Giver;
 use crate::ops::{Command, Proposals};
-use crate::roster::is_roster_group;
+use crate::roster::{LIKE_DISKS, is_roster_group};
 use crate::state::{GroupState, Nodes};
-use crate::{MachineId, Time};
+use crate::{ClientId, MachineId, Time};
 
 /// After so many windows a new leader's samples show which leaves are not cold.
 const SAMPLED_WINDOWS: u32 = 10;
+/// The first reads of a load are of the records before it, which lie elsewhere. So edges that were placed for a load stay until they
+/// have been written for so many windows, unless their leader has a backlog.
+const OPENING_WINDOWS: u32 = 10;
 /// For so many windows a member that is away may only be restarting. Its group neither takes edges nor is relieved of them.
 const RESTART_WINDOWS: u32 = 20;
 /// A group is short of room once its machines are fuller than the mean by this share of the disk's free space.
@@ -77,6 +80,8 @@ pub struct Balancer {
     pending: Vec<Pending>,
     intake_bytes: f32,
     arriving: ArrivingSpots,
+    /// What is left of [`OPENING_WINDOWS`].
+    opening_windows: u32,
     /// The last time at which all the members were in touch and fit.
     sound_at: Time,
     /// The last time at which a spot came or went, or a bulk load was under way.
@@ -87,6 +92,8 @@ pub struct Balancer {
     orders: Option<Orders>,
     /// Orders that rest on a report from before this time take no account of the last ones.
     ordered_at: Stamp,
+    /// Those orders were urgent.
+    is_hurried: bool,
     /// The member to which the planner has just sent the lead.
     transferee: Option<MachineId>,
     /// When it last gave cold data. A new leader first waits until its samples show which leaves are not cold.
@@ -94,7 +101,7 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn new(env: &Env) -> Balancer {
+    pub fn new(env: &Context) -> Balancer {
         let now = env.now;
         Balancer {
             window_began: now,
@@ -107,11 +114,13 @@ impl Balancer {
             pending: Vec::new(),
             intake_bytes: 0.0,
             arriving: ArrivingSpots::default(),
+            opening_windows: 0,
             sound_at: now,
             changed_at: now,
             is_known_to_planner: false,
             orders: None,
             ordered_at: env.clock.read(now),
+            is_hurried: false,
             transferee: None,
             gave_cold_at: now + SAMPLED_WINDOWS * env.limits.balance_window,
         }
@@ -119,7 +128,7 @@ impl Balancer {
 
     /// Counts a client's request, and now and then notes where it landed.
     #[inline]
-    pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Env) {
+    pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Network) {
         if !self.leaving.is_following(point, is_write, env.now)
             && let Some(weight) = self.heat.count(point, is_write, &mut env.rng)
             && !self.bulk_ranges.note_request(point, is_write, env.now)
@@ -131,8 +140,8 @@ impl Balancer {
 
     /// Returns the range that a client which asks for `point` will soon need, and its group.
     #[inline]
-    pub fn coming_range(&self, point: Point<'_>, now: Time) -> Option<(&Fences, GroupId)> {
-        self.leaving.coming_range(point, now)
+    pub fn coming_range(&self, point: Point<'_>, client: ClientId, now: Time) -> Option<(&Fences, GroupId)> {
+        self.leaving.coming_range(point, client, now)
     }
 
     /// Leaves the writes to `keys` where they are, for as long as a bulk load goes on there.
@@ -171,7 +180,7 @@ impl Balancer {
     }
 
     /// Decides whether to take `run`, and if so counts it as taken.
-    pub fn accepts(&mut self, run: &Run, bid: &MoveProposal, group: GroupId, env: &mut Env) -> bool {
+    pub fn accepts(&mut self, run: &Run, bid: &MoveProposal, group: GroupId, env: &mut Network) -> bool {
         if bid.reason == Reason::Scatter {
             self.expect_bulk_load(&run.fences, env.now);
             return true;
@@ -186,10 +195,13 @@ impl Balancer {
         if !is_welcome || (bid.bytes > 0.0 && self.intake_bytes + bid.bytes > INTAKE_BYTES) {
             return false;
         }
+        if bid.reason == Reason::Placed {
+            self.await_scanners();
+        }
         let is_edge = bid.reason == Reason::Edge;
         if is_edge {
             self.heat.expect_edge(&run.fences, env.now);
-            env.load.offload.expect_edge(bid, &env.limits);
+            env.load.offload.expect_edge(bid, &env.cx.limits);
         }
         if is_edge || (bid.reason == Reason::Spread && bid.bytes == 0.0) {
             env.load.gauge.note_move();
@@ -218,7 +230,7 @@ impl Balancer {
             let own = self.report(rate, &heat, is_open, core, env);
             heat.spots
                 .iter()
-                .for_each(|spot| env.load.offload.handle_spot(spot.rate, own.burden, &env.limits));
+                .for_each(|spot| env.net.load.offload.handle_spot(spot.rate, own.burden, &env.net.cx.limits));
             if !is_held {
                 self.send_demand(own, &heat, env);
             }
@@ -235,7 +247,7 @@ impl Balancer {
 
     fn obey(&mut self, Orders { is_urgent, orders, .. }: Orders, offers: &mut Offers<'_>) {
         let env = &offers.env;
-        self.ordered_at = env.clock.read(env.now);
+        (self.ordered_at, self.is_hurried) = (env.clock.read(env.now), is_urgent);
         let heat = self.heat_map(offers.own.rate, &offers.state.nodes, env);
         let delay = (env.now - self.window_began) + ahead::ROUNDS_A_MOVE * env.load.gauge.strain(env.now);
         let lead = delay.div_duration_f64(env.limits.balance_window)
@@ -250,7 +262,25 @@ impl Balancer {
                 Order::Leaves { .. } if offers.env.storage.log.is_swamped(offers.env.now) => {}
                 Order::Leaves { rate, to } => offers.give_warm_run(&heat, rate, to),
                 Order::Lead(member) => self.transferee = Some(member),
+                Order::DepotEnd { last_key, bytes, to } => self.place_depot_end(&last_key, bytes, to, offers),
             }
+        }
+    }
+
+    /// Forgets the requests so far, which were a bulk load's and would pass for a demand.
+    fn await_scanners(&mut self) {
+        self.heat.forget_requests();
+        self.rate.begin_afresh();
+        self.opening_windows = OPENING_WINDOWS;
+    }
+
+    /// Gives the end of a depot to the group that is to have its scanners.
+    fn place_depot_end(&mut self, last_key: &Key, bytes: u32, to: GroupId, offers: &mut Offers<'_>) {
+        let Some(fences) = runs::unused_end(last_key, &offers.state.nodes) else { return };
+        self.await_scanners();
+        let is_offered = self.pending.iter().any(|pending| pending.offer.run.fences.overlaps(&fences));
+        if to != offers.own.group && !is_offered {
+            offers.give_idle_edge(fences, bytes as usize, to);
         }
     }
 
@@ -284,14 +314,16 @@ impl Balancer {
         {
             // A cache that cannot hold all of it at once gets no more than half of a window to try.
             let is_due = env.now - *planned_at >= env.limits.balance_window / 2;
-            if offer.run.missing_cuts(nodes).count() == 0 && (offer.run.load(nodes, env) || is_due) {
+            if offer.run.missing_cuts(nodes).count() == 0
+                && (offer.run.load(nodes, &mut env.storage) || is_due)
+            {
                 *is_made = giver.offer(offer.run.clone(), offer.receiver, Some(offer.bid), nodes, env);
             }
         }
     }
 
     /// Acts on the offers whose runs have left, and takes back those that have had no answer.
-    fn settle_offers(&mut self, nodes: &Nodes, env: &mut Env) {
+    fn settle_offers(&mut self, nodes: &Nodes, env: &mut Network) {
         let window = env.limits.balance_window;
         self.pending.retain(|Pending { offer: Offer { run, receiver, bid, spot }, planned_at, .. }| {
             if nodes.serves(run.level, run.fences.top()) {
@@ -303,7 +335,8 @@ impl Balancer {
                 return is_awaited;
             }
             if let Some(spot) = spot {
-                self.leaving.add(spot, &run.fences, *receiver, env.now, window);
+                let notice = if self.is_hurried { Duration::ZERO } else { window.mul_f64(ahead::NOTICE) };
+                self.leaving.add(spot, (&run.fences, *receiver), notice, env.now, window);
                 env.load.gauge.note_move();
                 self.changed_at = env.now;
             }
@@ -313,7 +346,7 @@ impl Balancer {
 
     /// Ends a window, and returns the group's requests a second. They leave out what has been offered to others, and
     /// include what has been promised to them.
-    fn end_window(&mut self, elapsed: Duration, core: &Core, env: &Env) -> f32 {
+    fn end_window(&mut self, elapsed: Duration, core: &Core, env: &Network) -> f32 {
         let (group, nodes) = (core.state.group(), &core.state.nodes);
         (self.window_began, self.intake_bytes) = (env.now, 0.0);
         self.leaving.expire(env.now);
@@ -337,7 +370,7 @@ impl Balancer {
     }
 
     /// Returns where the group's `rate` lands, without the spots that are coming or going.
-    fn heat_map(&self, rate: f32, nodes: &Nodes, env: &Env) -> HeatMap {
+    fn heat_map(&self, rate: f32, nodes: &Nodes, env: &Network) -> HeatMap {
         let is_in_transit = |place: &Fences| {
             let mut offered = self.pending.iter().filter_map(|pending| pending.offer.spot.as_ref());
             offered.any(|spot| spot.overlaps(place))
@@ -350,17 +383,22 @@ impl Balancer {
     }
 
     /// Enters the group's load among the known ones, from where gossip takes it, and returns it.
-    fn report(&mut self, rate: f32, heat: &HeatMap, is_open: bool, core: &Core, env: &mut Env) -> Load {
+    fn report(&mut self, rate: f32, heat: &HeatMap, is_open: bool, core: &Core, env: &mut Network) -> Load {
         let group = core.state.group();
         let members = env.roster.members_of(group);
-        let burdens = members.iter().filter_map(|&member| core.burden_of(member, env));
-        let bytes: Vec<f32> = burdens.map(|burden| burden.bytes).collect();
-        let fullest = bytes.iter().copied().fold(env.load.gauge.burden.bytes, f32::max);
+        let bytes_on = |&member: &MachineId| Some(core.burden_of(member, env)?.bytes);
+        let fullest = members.iter().filter_map(bytes_on).fold(env.load.gauge.burden.bytes, f32::max);
+        // The smallest disks bound the group, however empty the others are.
+        let scale = members.iter().map(|&member| env.roster.scale_of(member)).reduce(f64::max).unwrap_or(1.0);
+        let smallest = members.iter().filter(|&&member| env.roster.scale_of(member) * LIKE_DISKS >= scale);
+        let bytes: Vec<f32> = smallest.filter_map(bytes_on).collect();
         let fullness =
             if bytes.is_empty() { fullest } else { bytes.iter().sum::<f32>() / bytes.len() as f32 };
 
         let is_fit = |&member: &_| match core.mates.live(member, env) {
             _ if member == env.me => env.health.is_fit(env.now),
+            // It is back, but will serve nothing until it has copied the group.
+            _ if core.consensus.needs_snapshot(member) => false,
             mate => mate.is_some_and(|mate| mate.condition < Condition::Faulty),
         };
         let is_sound = members.iter().all(is_fit);
@@ -388,7 +426,11 @@ impl Balancer {
             is_sound,
             takes_edges: is_open && is_steady,
             stamp: env.clock.read(env.now),
-            ext: LoadExt { steal_percent: env.load.gauge.steal_percent(), follower_steal_percent },
+            ext: LoadExt {
+                steal_percent: env.load.gauge.steal_percent(),
+                follower_steal_percent,
+                scale: (scale != 1.0).then_some(scale as f32),
+            },
         };
         env.load.loads.put(load);
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
@@ -397,24 +439,26 @@ impl Balancer {
         load
     }
 
-    fn lacks_member(&self, env: &Env) -> bool {
+    fn lacks_member(&self, env: &Context) -> bool {
         env.now - self.sound_at >= RESTART_WINDOWS * env.limits.balance_window
     }
 
     /// Tells the planner of the group's demand, unless the group is idle.
-    fn send_demand(&mut self, load: Load, heat: &HeatMap, env: &mut Env) {
+    fn send_demand(&mut self, load: Load, heat: &HeatMap, env: &mut Network) {
         // Only writes are a reason to move an edge.
         let has_writes = self.heat.has_writes();
         // The requests that a depot's clients have had to hold back arrive behind its edge, and look like further edges. They are
         // gone in a moment, and to move their leaves would only hold them up again.
         let has_backlog = env.load.gauge.has_backlog(env.now);
+        self.opening_windows = self.opening_windows.saturating_sub(has_writes.into());
+        let is_free = has_writes && (self.opening_windows == 0 || has_backlog);
         let delayed = heat.dominant_depot().filter(|_| has_backlog);
         let settled = heat.spots.iter().map(|spot| SpotDemand {
             high: spot.fences.high.clone(),
             rate: spot.rate,
             is_edge: spot.is_edge,
             may_move: !spot.is_edge
-                || (has_writes && delayed.as_ref().is_none_or(|depot| !spot.is_inside(depot))),
+                || (is_free && delayed.as_ref().is_none_or(|depot| !spot.is_inside(depot))),
         });
         let spots: Vec<SpotDemand> = settled.chain(self.arriving.iter().cloned()).collect();
         let is_giving = self.pending.iter().any(|pending| pending.offer.spot.is_some());
@@ -422,7 +466,11 @@ impl Balancer {
         if !(std::mem::replace(&mut self.is_known_to_planner, matters) || matters) {
             return;
         }
-        let room = env.health.free_bytes.map(|free| SHARE_OF_FREE_SPACE * free as f32);
+        let free = match load.ext.scale {
+            Some(_) => env.roster.usual_disk_bytes().map(|usual| (usual as f32 - load.fullest).max(0.0)),
+            None => env.health.free_bytes.map(|free| free as f32),
+        };
+        let room = free.map(|free| SHARE_OF_FREE_SPACE * free);
         let demand = Demand {
             load,
             spots,
@@ -438,12 +486,14 @@ impl Balancer {
     }
 }
 
-fn is_held(env: &Env) -> bool {
+fn is_held(env: &Context) -> bool {
     env.is_held(Chore::Moves) || env.is_held(Chore::Balance)
 }
 
-fn fullness(env: &Env) -> Fullness {
-    Fullness::new(env.load.loads.iter(), &env.roster, &env.limits)
+fn fullness(env: &Network) -> Fullness {
+    let allowance = env.load.allowance.bytes(env.clock.read(env.now), &env.roster, &env.limits);
+    let room = env.health.free_bytes.map_or(f32::MAX, |free| SHARE_OF_FREE_SPACE * free as f32);
+    Fullness::new(env.load.loads.iter(), &env.roster, &env.limits).allowing(allowance.min(room))
 }
 
 /// How long to wait between cold runs. They are in no hurry, and clients' writes queue behind them on the disks.

@@ -46,6 +46,14 @@ impl Offers<'_> {
         }
     }
 
+    /// Gives the last leaves of `keys`, which nobody uses yet, up to about so many bytes.
+    pub fn give_idle_edge(&mut self, keys: Fences, bytes: usize, receiver: GroupId) {
+        let spot = Spot { fences: keys, rate: 0.0, is_edge: true };
+        if let Some(fences) = runs::of_spot(&spot, None, bytes.min(self.run_bytes()), &self.state.nodes) {
+            self.offer(fences.clone(), receiver, self.bid(Reason::Placed, 0.0, 0), Some(fences));
+        }
+    }
+
     /// Gives the run that takes the most requests with it, up to `max_rate`, preferring those that leave extents long.
     pub fn give_warm_run(&mut self, heat: &HeatMap, max_rate: f32, receiver: GroupId) {
         let finder = RunFinder { state: self.state, heat, max_bytes: self.run_bytes(), max_rate };
@@ -68,7 +76,9 @@ impl Offers<'_> {
     /// Gives a run of cold data to the group that has the next one if that is empty enough, or else to the emptiest.
     pub fn give_cold_run(&mut self, heat: &HeatMap, fullness: &Fullness) {
         let gap = self.own.fullness - self.emptier_group(0, fullness).unwrap_or(self.own).fullness;
-        let max_bytes = self.run_bytes().min((gap / 8.0).min(fullness.largest_copy()) as usize);
+        let max_bytes = self
+            .run_bytes()
+            .min((gap / 8.0).min(fullness.largest_copy()).div_euclid(self.own.scale()) as usize);
         // A slow edge may not show as a spot, so a group that has edges gives no leaf that has been sampled.
         let max_rate = if self.own.has_edges { 0.0 } else { f32::INFINITY };
         let candidates =

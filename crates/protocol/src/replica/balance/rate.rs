@@ -26,6 +26,11 @@ impl RateMeter {
         self.follower_reads.iter().filter_map(growth).sum()
     }
 
+    /// Has the next window's rate reported as it is.
+    pub fn begin_afresh(&mut self) {
+        (self.last_measured, self.has_stepped) = (0.0, true);
+    }
+
     /// Returns the rate to report after a window in which `measured` requests a second arrived.
     pub fn smooth(&mut self, reported: Option<f32>, measured: f32) -> f32 {
         let last = std::mem::replace(&mut self.last_measured, measured);

@@ -6,6 +6,7 @@
 use rightlink_tree::{Fences, GroupId, Key, Level, Point};
 
 use super::heat::{HeatMap, Spot};
+use crate::base::depots::depot_around_scan;
 use crate::state::{GroupState, Node, Nodes};
 
 /// Bounds the facts that one move has to post, when leaves are tiny.
@@ -40,6 +41,14 @@ pub fn of_spot(spot: &Spot, cut: Option<Key>, max_bytes: usize, nodes: &Nodes) -
         bytes <= max_bytes
     });
     here.intersect(&Fences::new(&first.last().unwrap_or(last).fences().low, None))
+}
+
+/// Returns the group's part of the depot of `last_key`, if the group has its end and that is no further on than the next leaf.
+pub fn unused_end(last_key: &Key, nodes: &Nodes) -> Option<Fences> {
+    let depot = depot_around_scan(last_key)?;
+    let here = nodes.extent(Level::LEAF, depot.top())?.intersect(&depot)?;
+    let beyond = here.intersect(&Fences::new(last_key, None))?;
+    nodes.overlapping(Level::LEAF, &beyond).nth(2).is_none().then_some(here)
 }
 
 /// Finds runs that keep clear of the spots.

@@ -8,10 +8,10 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, Level, Point};
-use rightlink_wire::FailureKind;
+use rightlink_wire::{FailureKind, index_keys};
 
 use crate::admin::{AdminReply, Chore};
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::leaves::Run;
 use crate::message::load::{MoveProposal, Reason};
 use crate::message::query::{Answer, Query};
@@ -84,13 +84,21 @@ impl Scatterer {
         query: Query,
         nodes: &Nodes,
         proposals: &mut Proposals,
-        env: &mut Env,
+        env: &mut Network,
     ) {
-        let keys = partitions::beginning_in(&keys);
-        // Keys that take more than one leaf are in use already, and stay where they are.
-        let is_vacant = nodes
-            .serving(Level::LEAF, Point::At(&keys.low))
-            .is_some_and(|leaf| leaf.fences().encloses(&keys));
+        let (mut keys, first) = (partitions::beginning_in(&keys), Point::At(&keys.low));
+        let is_vacant = if index_keys().encloses(&keys) {
+            // Those who name the index's keys know only where a part should begin, and new entries are arriving everywhere.
+            keys =
+                nodes.extent(Level::LEAF, first).and_then(|extent| extent.intersect(&keys)).unwrap_or(keys);
+            if self.wishes.iter().any(|wish| wish.run.fences.overlaps(&keys)) {
+                return env.answer(query, Answer::failed(FailureKind::Busy, "the keys are on offer already"));
+            }
+            Run { level: Level::LEAF, fences: keys.clone() }.fits(env.limits.run_bytes, nodes)
+        } else {
+            // Keys that take more than one leaf are in use already, and stay where they are.
+            nodes.serving(Level::LEAF, Point::At(&keys.low)).is_some_and(|leaf| leaf.fences().encloses(&keys))
+        };
         if !is_vacant || keys.is_empty() || env.is_held(Chore::Moves) {
             return env.answer(query, done());
         }
@@ -134,7 +142,7 @@ impl Scatterer {
 
 /// Of three groups at random, the emptier of the two with more time. Hundreds of leaders choose at once from the
 /// same reports, so if each took the best, all would take the same.
-fn draw(env: &mut Env) -> Option<GroupId> {
+fn draw(env: &mut Network) -> Option<GroupId> {
     let mut drawn = env.rng.choose_multiple(env.load.loads.iter().filter(|load| load.is_open), 3);
     env.rng.shuffle(&mut drawn);
     drawn.sort_by(|a, b| a.burden.busy.total_cmp(&b.burden.busy));

@@ -1,7 +1,7 @@
 //! Edges in transit: they have been given away ahead of their keys, and the keys have yet to follow.
 //!
 //! For a second or so the edge's clients still come to the giver. Their responses carry the route that they will need
-//! next, so they can connect to its leader in good time. Their requests are no longer counted there, since the
+//! next, so they can connect to its leader in good time, each at a moment of its own. Their requests are no longer counted there, since the
 //! receiver counts on them already.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use rightlink_tree::{Fences, GroupId, High, Key, KeyMap, Point};
 
 use super::heat::FEWEST_HITS;
 use super::rate::STEP;
-use crate::Time;
 use crate::message::load::SpotDemand;
+use crate::{ClientId, Time};
 
 /// Within so many balance windows of a handoff the edge's writes have followed it, and within so many more, its reads.
 const WRITES_FOLLOW: u32 = 4;
@@ -24,6 +24,8 @@ struct Trail {
     high: High,
     next: Fences,
     receiver: GroupId,
+    /// The clients are told one after another, in this span from this time on.
+    announce_from: (Time, Duration),
     /// The keys should have reached `next` by this time. Later the route could be stale, and replace a newer one.
     announce_until: Time,
     /// The reads that follow the edge should have left too by this time.
@@ -37,13 +39,24 @@ pub struct LeavingEdges {
 }
 
 impl LeavingEdges {
-    /// Notes that the edge which was at `place` will go on in `next`, which `receiver` has been given.
-    pub fn add(&mut self, place: &Fences, next: &Fences, receiver: GroupId, now: Time, window: Duration) {
+    /// Notes that the edge which was at `place` will go on in `next`, which `receiver` has been given. Its clients hear of that
+    /// within `notice`.
+    pub fn add(
+        &mut self,
+        place: &Fences,
+        (next, receiver): (&Fences, GroupId),
+        notice: Duration,
+        now: Time,
+        window: Duration,
+    ) {
         if place.low < next.low {
             let announce_until = now + WRITES_FOLLOW * window;
             let until = announce_until + READS_FOLLOW * window;
             let (high, next) = (High::Key(next.low.clone()), next.clone());
-            self.trails.insert(place.low.clone(), Trail { high, next, receiver, announce_until, until });
+            self.trails.insert(
+                place.low.clone(),
+                Trail { high, next, receiver, announce_from: (now, notice), announce_until, until },
+            );
         }
     }
 
@@ -65,9 +78,11 @@ impl LeavingEdges {
 
     /// Returns the range that a client which asks for `point` will soon need, and its group.
     #[inline]
-    pub fn coming_range(&self, point: Point<'_>, now: Time) -> Option<(&Fences, GroupId)> {
+    pub fn coming_range(&self, point: Point<'_>, client: ClientId, now: Time) -> Option<(&Fences, GroupId)> {
         let trail = self.trail_at(point).filter(|trail| now < trail.announce_until)?;
-        Some((&trail.next, trail.receiver))
+        let (first, notice) = trail.announce_from;
+        let turn = fastrand::Rng::with_seed(client.0).f64();
+        (now >= first + notice.mul_f64(turn)).then_some((&trail.next, trail.receiver))
     }
 
     #[inline]
@@ -129,5 +144,30 @@ impl ArrivingSpots {
             spot.rate - rate
         });
         missing.sum::<f32>().max(0.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clients_of_a_moving_edge_hear_of_it_at_an_even_pace() {
+        let (mut leaving, window) = (LeavingEdges::default(), Duration::from_millis(250));
+        let (place, next) = (Fences::new(b"a", Some(b"c")), Fences::new(b"b", Some(b"c")));
+        leaving.add(&place, (&next, GroupId(2)), Duration::from_millis(400), Time::ZERO, window);
+        let hundreds_told = |ms| {
+            let hears = |&client: &u64| {
+                leaving
+                    .coming_range(
+                        Point::At(b"a"),
+                        ClientId(client << 10),
+                        Time::ZERO + Duration::from_millis(ms),
+                    )
+                    .is_some()
+            };
+            ((0..1000).filter(hears).count() + 50) / 100
+        };
+        assert_eq!([0, 40, 200, 400].map(hundreds_told), [0, 1, 5, 10]);
     }
 }

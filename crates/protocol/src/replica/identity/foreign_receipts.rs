@@ -15,7 +15,7 @@ use rightlink_wire::{FailureKind, Outcome, Receipt, Seen};
 use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
 use crate::cluster::leader_cache::Target;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::replica::Core;
 use crate::state::Givers;
@@ -63,7 +63,7 @@ struct Question {
 impl Core {
     /// Judges a request by the receipts that it presents of other groups, and asks those groups if need be.
     #[inline]
-    pub(crate) fn judge_foreign_receipts(&mut self, seen: &Seen, env: &mut Env) -> Verdict {
+    pub(crate) fn judge_foreign_receipts(&mut self, seen: &Seen, env: &mut Network) -> Verdict {
         let (own, mut verdict) = (self.state.group(), Verdict::Serve);
         for receipt in seen.receipts().iter().filter(|receipt| receipt.group != own) {
             let date = self.state.ledger.ext.givers.date();
@@ -104,7 +104,7 @@ impl Core {
 }
 
 impl ForeignReceipts {
-    fn judge(&mut self, receipt: &Receipt, own: GroupId, givers: &Givers, env: &mut Env) -> Verdict {
+    fn judge(&mut self, receipt: &Receipt, own: GroupId, givers: &Givers, env: &mut Network) -> Verdict {
         if !env.roster.groups.contains_key(&receipt.group) {
             let is_lost = env.roster.has_retired_without(receipt.group, Prefix::of(receipt))
                 && !planted!(RetiredGroupIsNotChecked);

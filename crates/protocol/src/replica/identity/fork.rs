@@ -5,7 +5,7 @@
 //!
 //! One of the two has a history that is not the group's. If it is known to have lost data, and the other leads, it
 //! is emptied and rebuilt as a wiped disk is. Otherwise it may hold the last copy of acknowledged writes, as when
-//! a majority has gone back together. It is then *kept*: it stays as it is, even once it has lost its seat or its group is
+//! a majority has gone back together. It is then *kept*: until it is [set aside](super::set_aside), it stays as it is, even once it has lost its seat or its group is
 //! removed, takes no part, and tells operators so. It has nothing of the group's history to bear witness to, so it reports
 //! as an empty disk does. The finding is logged, and holds until the replica follows a leader of its own history, which takes an
 //! operator who chooses that.
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use crate::Index;
 use crate::base::identity::history::Comparison;
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::persist::LogRecord;
 use crate::replica::{Core, Replica};
@@ -69,14 +69,14 @@ impl ReplicaHeartbeat {
 
 impl Replica {
     /// Whether the group is led by a replica with another history, on a membership no older than this one's.
-    fn has_forked_from_leader(&self, env: &Env) -> bool {
+    fn has_forked_from_leader(&self, env: &Network) -> bool {
         let generation = self.core.consensus.membership().generation;
         let mut leaders = self.core.mates.live_leaders(generation, env);
         leaders.any(|leader| leader.shows_fork(&self.core) || leader.stays_foreign(&self.core))
     }
 
     /// Whether it has another history than its leader, or was found to have earlier.
-    pub fn has_other_history(&self, env: &Env) -> bool {
+    pub fn has_other_history(&self, env: &Network) -> bool {
         self.is_kept() || self.has_forked_from_leader(env)
     }
 
@@ -92,12 +92,12 @@ impl Replica {
         if leader.applied == consensus.applied_prefix() {
             self.core.kept_at = None;
         } else if is_leaderless && self.has_forked_from_leader(env) {
-            self.keep(env);
+            self.keep(&mut env.storage);
         }
     }
 
     /// Whether a mate with another history has gone on by an operator's word, which chose that history.
-    pub(crate) fn is_passed_over(&self, env: &Env) -> bool {
+    pub(crate) fn is_passed_over(&self, env: &Network) -> bool {
         let mates = self.mates(env).into_iter();
         mates
             .filter_map(|mate| self.core.mates.live(mate, env))
@@ -106,7 +106,7 @@ impl Replica {
 
     /// Whether a mate's other history has gone on by as many words as this one, which has no majority at hand. Nothing says
     /// which word came last, so an operator may save and drop this replica, and so choose the other.
-    pub(crate) fn awaits_choice(&self, env: &Env) -> bool {
+    pub(crate) fn awaits_choice(&self, env: &Network) -> bool {
         let consensus = &self.core.consensus;
         let leaps = consensus.last().term.leaps();
         let has_forked = |voter| {
@@ -128,21 +128,21 @@ impl Replica {
             && self.core.consensus.leader().is_none()
             && !self.is_forgetful()
         {
-            self.keep(env);
+            self.keep(&mut env.storage);
         }
     }
 
     /// Records that the replica may have another history than its group.
-    pub fn keep(&mut self, env: &mut Env) {
+    pub fn keep(&mut self, storage: &mut Storage) {
         let (group, last) = (self.core.state.group(), self.core.consensus.last());
         if self.core.kept_at.replace(last) != Some(last) {
-            env.storage.log.append(&LogRecord::Kept { group, last });
+            storage.log.append(&LogRecord::Kept { group, last });
         }
     }
 
     /// Whether the copies may be told what this replica knows of the tree. The facts of another history could outrank the
     /// true ones. So after a start, a follower waits until it agrees with a leader, or has had time to differ from one.
-    pub fn may_announce(&self, uptime: Duration, env: &Env) -> bool {
+    pub fn may_announce(&self, uptime: Duration, env: &Network) -> bool {
         let is_compared = self.has_agreed_with_leader || uptime >= TIME_TO_COMPARE;
         self.leads() || (is_compared && !self.has_other_history(env))
     }
@@ -158,7 +158,7 @@ impl Replica {
     }
 
     /// Whether any replica that is in touch has another history, even if nobody leads.
-    pub fn has_forked_mate(&self, env: &Env) -> bool {
+    pub fn has_forked_mate(&self, env: &Network) -> bool {
         let mates = self.mates(env).into_iter();
         // An empty replica may have another history's claims, but it has none of its entries.
         self.core.consensus.applied().index >= Index::FOUNDING
@@ -168,7 +168,7 @@ impl Replica {
     }
 
     /// Whether this replica must be dropped, so that an empty one can take its place.
-    pub fn needs_rebuilding(&self, env: &Env) -> bool {
+    pub fn needs_rebuilding(&self, env: &Network) -> bool {
         let has_only_foreign_claims = || {
             self.core.consensus.last().index < Index::FOUNDING
                 && !self.may_hold_records()

@@ -8,7 +8,7 @@ use rightlink_tree::{Fences, Level, RangeSet};
 use rightlink_wire::Outcome;
 
 use crate::base::identity::history::Prefix;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::ops::identity::recover;
 use crate::recovery::{Doubtful, Listing};
 use crate::replica::reads::follower_reads::Guide;
@@ -33,7 +33,7 @@ impl Compared {
         self.latest_run = run;
     }
 
-    fn covers(&self, keys: &Fences, env: &Env) -> bool {
+    fn covers(&self, keys: &Fences, env: &Context) -> bool {
         self.latest_run == env.roster.recoveries() && self.keys.encloses(keys)
     }
 }
@@ -41,7 +41,7 @@ impl Compared {
 impl Core {
     /// Returns the entries that the ending of a removed group must have. Raft proves that the rest of a log was either taken over
     /// or never committed, but not across a leap.
-    fn possibly_committed(&self, env: &Env) -> Prefix {
+    fn possibly_committed(&self, env: &Context) -> Prefix {
         let Core { consensus, state, .. } = self;
         match consensus.term_at(consensus.committed().next()) {
             Some(term) if env.roster.has_retired_after_leap(state.group(), term) => {
@@ -84,7 +84,7 @@ impl Replica {
     }
 
     /// Whether it may hold writes that a recovery did not read, or that its group never had.
-    pub fn is_unsalvaged(&self, env: &Env) -> bool {
+    pub fn is_unsalvaged(&self, env: &Network) -> bool {
         let group = self.core.state.group();
         if !env.roster.has_removed_group(group) {
             return self.is_kept() || self.awaits_choice(env);
@@ -117,7 +117,7 @@ impl Replica {
     }
 
     /// Whether it has a leaf of keys for which some recovery found none, or log entries that may give it one.
-    fn may_hold_unfound_leaf(&self, env: &Env) -> bool {
+    fn may_hold_unfound_leaf(&self, env: &Context) -> bool {
         let state = &self.core.state;
         env.roster.unfound().any(|(keys, replaced_at)| {
             self.has_unapplied()
@@ -129,7 +129,7 @@ impl Replica {
     ///
     /// A log that is behind the one that was read shows nothing: the group may have given the leaf away in between, and the
     /// recovery may have found only an older copy elsewhere.
-    fn may_hold_later_leaf(&self, env: &Env) -> bool {
+    fn may_hold_later_leaf(&self, env: &Context) -> bool {
         let Core { consensus, state, .. } = &self.core;
         // The recovery that read this very log has seen the same leaves.
         let aware = usize::from(env.roster.salvaged_up_to(state.group()) == Some(consensus.last()));
@@ -183,7 +183,7 @@ impl Replica {
     }
 
     /// Returns false if some entry waits for the disk, or for the operator.
-    fn apply_whole_log(&mut self, env: &mut Env) -> bool {
+    pub(super) fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         let is_applied = !self.awaits_word(env) && self.settle(Doubtful::Keep, false, env).is_some();
         if is_applied {
             self.intake.salvage(&mut self.core, env);

@@ -40,7 +40,7 @@ use crate::base::planted::planted;
 use crate::base::raft::Position;
 use crate::cluster::identity::twins::Eviction;
 use crate::consensus::Consensus;
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::message::Message;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
 use crate::message::replica::ReplicaMessage;
@@ -211,7 +211,7 @@ impl Replica {
     }
 
     /// Whether the sender has another history, or is empty and would pass a kept replica's claims on to the group.
-    fn keeps_claims_from(&self, standing: &ReplicaHeartbeat, env: &Env) -> bool {
+    fn keeps_claims_from(&self, standing: &ReplicaHeartbeat, env: &Network) -> bool {
         standing.shows_fork(&self.core)
             || self.core.incarnations.is_foreign(standing.incarnations)
             || (standing.applied.index < Index::FOUNDING
@@ -219,13 +219,13 @@ impl Replica {
     }
 
     /// Whether that is so by the last heartbeat of `machine`.
-    fn is_apart_from(&self, machine: MachineId, env: &Env) -> bool {
+    fn is_apart_from(&self, machine: MachineId, env: &Network) -> bool {
         self.core.mates.live(machine, env).is_some_and(|mate| self.keeps_claims_from(mate, env))
     }
 
     /// Whether the map is from before a leap of this log, and would fence a majority for processes that are gone. A single
     /// such claim may be that of an abandoned replacement, and the group outlives it.
-    fn has_foreign_claims(&self, from: MachineId, map: &IncarnationMap, env: &Env) -> bool {
+    fn has_foreign_claims(&self, from: MachineId, map: &IncarnationMap, env: &Network) -> bool {
         let sender = self.core.incarnations.before_leap.get(&from);
         let Some(sender) = sender.filter(|sender| sender.incarnations == map.digest()) else { return false };
         let raised = self.core.incarnations.to_save().merge(map);
@@ -277,6 +277,9 @@ impl Replica {
                 self.give_up_incarnation(from, env)
             } else if env.peers.start_of(machine) != map.of(machine).latest_claim().map(|claim| claim.start) {
                 self.handle_restart(machine, env)
+            } else if self.leads() && self.core.consensus.matched(machine) > Index(0) {
+                // The same process has dropped its replica, and begins again with an empty one.
+                self.core.consensus.handle_restart(machine)
             }
         }
         if !raised.is_empty() {
@@ -334,7 +337,7 @@ impl Replica {
             let (map, mate) = (&self.core.incarnations.map, self.core.mates.live(machine, env));
             let is_apart = self.is_apart_from(machine, env);
             if !is_apart {
-                env.send(machine, Message::Heartbeat(vec![self.standing_for(machine, env)]));
+                env.net.send(machine, Message::Heartbeat(vec![self.standing_for(machine, env)]));
             }
             // A replica that has not been compared answers with its own heartbeat, and is then sent the whole map.
             let gets_all = !is_apart && (is_compared || mate.is_some());
@@ -379,11 +382,11 @@ impl Replica {
     /// Keeps the mark from speaking of this disk for the group, if the disk may be standing in for the real one. That
     /// is so if it is known to have lost data, or if no mark says either way. This ends when it claims an
     /// incarnation or, having inherited one, begins to catch up.
-    pub fn spare_mark(&self, env: &mut Env) {
+    pub fn spare_mark(&self, storage: &mut Storage) {
         let group = self.core.state.group();
-        let is_marked = env.storage.log.found_mark(group).is_some();
+        let is_marked = storage.log.found_mark(group).is_some();
         if self.is_forgetful() || (!self.is_proven() && !is_marked) {
-            env.storage.log.leave_untouched(group);
+            storage.log.leave_untouched(group);
         }
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, High, Key, Level};
 use rightlink_wire::Op;
 
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::state::Nodes;
 use crate::{Index, Time};
@@ -65,7 +65,7 @@ pub struct OwnerCheck {
 
 impl OwnerCheck {
     /// Asks for the next owner if that is due, and returns whether all have been found.
-    pub fn poll(&mut self, nodes: &Nodes, env: &mut Env) -> bool {
+    pub fn poll(&mut self, nodes: &Nodes, env: &mut Network) -> bool {
         let Some(from) = self.reached.as_ref().map_or(Some(Key::first()), |high| high.key().cloned()) else {
             return true;
         };

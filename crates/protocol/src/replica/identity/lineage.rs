@@ -4,7 +4,7 @@ use rightlink_wire::Lineage;
 
 use crate::Format;
 use crate::base::identity::incarnation::IncarnationDigest;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::heartbeat::RejoinPhase;
 use crate::ops::{Command, Proposals};
 use crate::replica::Core;
@@ -24,7 +24,7 @@ impl MemberLog {
     }
 
     /// Proposes the members if they have changed. A new leader must call this before it proposes anything else.
-    pub fn poll(&mut self, core: &Core, proposals: &mut Proposals, env: &mut Env) {
+    pub fn poll(&mut self, core: &Core, proposals: &mut Proposals, env: &mut Network) {
         let term = core.consensus.term();
         let digest = core.incarnations.digest().with_leaps_of(term);
         if digest == self.logged || env.format() < Format::V10 || is_roster_group(core.state.group()) {

@@ -1,6 +1,7 @@
 //! Whether a replica may take part after a restart.
 
 mod clearance;
+mod expendable;
 pub(crate) mod foreign_receipts;
 pub(crate) mod fork;
 pub(crate) mod halt;
@@ -10,6 +11,7 @@ pub(crate) mod lineage;
 mod proven_half;
 pub(crate) mod receipts;
 pub(crate) mod rejoin;
+pub(super) mod set_aside;
 pub(crate) mod stash;
 pub(crate) mod trust;
 mod uncommitted;

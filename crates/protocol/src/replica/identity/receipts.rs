@@ -13,7 +13,7 @@ use rightlink_wire::{Failure, FailureKind, Outcome, Receipt, Seen};
 
 use crate::base::identity::history::Prefix;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::query::{Answer, Query};
 use crate::replica::Core;
 use crate::roster::RecoveryNumber;
@@ -39,7 +39,7 @@ impl Core {
 
     /// Returns the latest recovery that every live group must have logged, given that this group serves some key.
     #[inline]
-    fn recovery_to_tell(&self, env: &Env) -> RecoveryNumber {
+    fn recovery_to_tell(&self, env: &Context) -> RecoveryNumber {
         let Some(open) = env.roster.recovery().filter(|_| !planted!(TellRecoveryEarly)) else {
             return env.roster.recoveries();
         };
@@ -51,7 +51,7 @@ impl Core {
     /// Whether the client has been told of a recovery that may have retired this group. A group that was founded later
     /// has no fence in its log, but a roster with that recovery would have halted this replica if it were retired.
     #[inline]
-    pub(crate) fn has_missed_recovery(&self, seen: &Seen, env: &Env) -> bool {
+    pub(crate) fn has_missed_recovery(&self, seen: &Seen, env: &Context) -> bool {
         let told = RecoveryNumber::from(seen.recovery);
         told > env.roster.recoveries()
             && told > self.state.ledger.handoffs.fenced_by()
@@ -104,7 +104,7 @@ pub fn report_rollback(
     env: &mut Env,
 ) -> Outcome {
     env.counters.refusals += 1;
-    match sender.map(|sender| env.identity.receipt_tags.believes(sender, seen, group, &env.roster)) {
+    match sender.map(|sender| env.identity.receipt_tags.believes(sender, seen, group, &env.net.cx.roster)) {
         Some(true) => env.identity.alarms.raise_rollback(group, env.now),
         Some(false) => env.identity.alarms.raise_unproven_rollback(group, env.now),
         None => {}
@@ -120,12 +120,12 @@ pub fn awaits_electors(query: &Query, core: &Core, env: &mut Env) -> bool {
     if alarms.has_denied_recovery_since(query.arrived) {
         return false;
     }
-    alarms.raise_missed_recovery(core.state.group(), query.seen.recovery.into(), env.now);
+    alarms.raise_missed_recovery(core.state.group(), query.seen.recovery.into(), env.net.cx.now);
     !alarms.reports_missed_recovery()
 }
 
 /// Refuses a request that names an unknown recovery, in a way that makes its client ask other machines.
-pub fn refuse_for_missed_recovery(query: Query, core: &Core, env: &mut Env) {
+pub fn refuse_for_missed_recovery(query: Query, core: &Core, env: &mut Network) {
     let (group, recovery) = (core.state.group(), query.seen.recovery);
     env.counters.refusals += 1;
     let reason = format!("group {group} has not heard of recovery {recovery}, which may have given it up");

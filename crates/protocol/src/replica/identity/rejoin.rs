@@ -26,7 +26,7 @@ use crate::admin::ProofStatus;
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::planted::planted;
 use crate::base::raft::{Kind, Position, RaftMessage};
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::Message;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::identity::{RejoinMessage, Report};
@@ -58,11 +58,11 @@ struct Inquiry {
 }
 
 impl Report {
-    pub fn blank(group: GroupId, env: &Env) -> Report {
+    pub fn blank(group: GroupId, env: &Context) -> Report {
         Report { may_have_forgotten: true, successors: holders(group, env), ..Report::default() }
     }
 
-    fn of(core: &Core, may_have_forgotten: bool, env: &Env) -> Report {
+    fn of(core: &Core, may_have_forgotten: bool, env: &Context) -> Report {
         let consensus = &core.consensus;
         let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
         Report {
@@ -80,7 +80,7 @@ impl Report {
 
     /// A replica with [another history](super::fork) can say no more of the group than an empty disk. But if its own disk
     /// is sound, then it has acknowledged nothing since the histories parted.
-    fn of_kept(self, core: &Core, env: &Env) -> Report {
+    fn of_kept(self, core: &Core, env: &Context) -> Report {
         let goal = (!self.may_have_forgotten).then(Position::default);
         Report { goal, ..Report::blank(core.state.group(), env) }
     }
@@ -90,17 +90,17 @@ impl Report {
     }
 }
 
-fn successors(core: &Core, env: &Env) -> Vec<MachineId> {
+fn successors(core: &Core, env: &Context) -> Vec<MachineId> {
     let is_empty = core.consensus.membership().generation == 0;
     if is_empty { holders(core.state.group(), env) } else { Vec::new() }
 }
 
-fn holders(group: GroupId, env: &Env) -> Vec<MachineId> {
+fn holders(group: GroupId, env: &Context) -> Vec<MachineId> {
     env.roster.groups.get(&group).into_iter().flat_map(GroupEntry::holders).collect()
 }
 
 impl Rejoin {
-    pub fn new(proven: bool, forgetful: bool, trust: Trust, env: &mut Env) -> Rejoin {
+    pub fn new(proven: bool, forgetful: bool, trust: Trust, env: &mut Network) -> Rejoin {
         assert!(!(forgetful && trust.fits_watermark), "no watermark speaks for a disk that has lost data");
         let number = env.rng.u64(..);
         let inquiry = (!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
@@ -180,7 +180,7 @@ impl Rejoin {
 
     /// Asks every witness afresh, now that this replica has a new incarnation. Until a witness has recorded that, it
     /// may still be counting on an earlier process of this machine that is alive.
-    pub fn handle_claim(&mut self, core: &Core, env: &mut Env) {
+    pub fn handle_claim(&mut self, core: &Core, env: &mut Network) {
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.trust.granted().is_none()) {
             inquiry.number = env.rng.u64(..);
             inquiry.ask(core, env);
@@ -292,13 +292,13 @@ impl Inquiry {
         self.forgetful || !(self.trust.fits_watermark || planted!(UnmarkedDiskIsSound))
     }
 
-    fn own_report(&self, core: &Core, env: &Env) -> Report {
+    fn own_report(&self, core: &Core, env: &Network) -> Report {
         let may_be_image = self.trust.may_be_image(env);
         Report { may_be_image, goal: self.newest, ..Report::of(core, self.may_have_forgotten(), env) }
     }
 
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
-    fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
+    fn witnesses(&self, core: &Core, env: &Context) -> Witnesses {
         let own = Report::of(core, self.may_have_forgotten(), env);
         let reports = || self.reports.values().chain([&own]);
         let newest =
@@ -335,7 +335,7 @@ impl Inquiry {
     /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
     /// An operator who vouches for this disk has chosen its history over that of a voter which cannot lead it. One who drops
     /// a voter's replica has chosen likewise, and that voter's machine does not restart to show it.
-    fn unmatched_witnesses(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+    fn unmatched_witnesses(&self, core: &Core, env: &Network) -> Vec<MachineId> {
         let is_unmatched = |report: &Report| {
             !report.may_have_forgotten && !core.consensus.compare(report.applied).is_covered()
         };
@@ -405,7 +405,7 @@ impl Inquiry {
     }
 
     /// The machines whose word matters, and that have not given it.
-    fn silent(&self, witnesses: &Witnesses, core: &Core, env: &Env) -> Vec<MachineId> {
+    fn silent(&self, witnesses: &Witnesses, core: &Core, env: &Context) -> Vec<MachineId> {
         let Witnesses { voters, is_voter, .. } = witnesses;
         let is_silent = |machine: &&MachineId| **machine != env.me && !self.reports.contains_key(machine);
         let mut silent: Vec<MachineId> = voters.iter().filter(is_silent).copied().collect();
@@ -431,7 +431,7 @@ impl Inquiry {
         self.newest.is_none() || !self.reports.contains_key(&witness)
     }
 
-    fn ask(&self, core: &Core, env: &mut Env) {
+    fn ask(&self, core: &Core, env: &mut Network) {
         let mut witnesses = self.witnesses(core, env).voters;
         witnesses.extend(core.mates.all(core, env));
         witnesses.extend(&self.fenced);
@@ -573,7 +573,7 @@ impl ReplicaMessage {
         from: MachineId,
         group: GroupId,
         digest: IncarnationDigest,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         if let ReplicaMessage::Rejoin(RejoinMessage::Ask { number, .. }) = self
             && !env.roster.has_removed_group(group)

@@ -1,11 +1,12 @@
 //! Keeping leaves that a replica is about to give up, if they may be the last copy of some writes.
 //!
 //! The replica goes on, and the leaves become a *stash*: a [halted](super::halt) replica with a number of its own, which shares
-//! their pages. It is reported, saved and dropped like what is left of a removed group. There are two kinds.
+//! their pages. It is reported, saved and dropped like what is left of a removed group. There are three kinds.
 //!
 //! - The leaves that the end of a log would have changed are stashed if nobody can tell whether that was committed. The group
 //!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left out its conditional writes. Only an operator
 //!   can have these dropped.
+//! - So is a whole replica that is [set aside](super::set_aside).
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
 //!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
 
@@ -16,7 +17,7 @@ use rightlink_tree::{Fences, GroupId, Level, RangeSet, Revision, Version};
 use crate::base::identity::history::History;
 use crate::base::raft::{Position, RaftMessage};
 use crate::checkpoint::restart::RecoveredReplica;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::ops::identity::preview;
 use crate::ops::index;
 use crate::replica::{Core, Replica};
@@ -59,7 +60,7 @@ impl Stash {
         let number = numbers.find(|&number| !is_taken(number)).expect("the numbers never end");
         let mut stash = RecoveredReplica::empty(number, &env.roster.settings);
         (stash.forgetful, stash.kept_at) = (false, self.needs_operator.then(|| stash.saved.last()));
-        stash.state.ledger = self.ledger;
+        stash.state.ledger.replace(self.ledger);
         for leaf in self.leaves {
             // A stash is in no handoff, and a leaf that is leaving would count neither as records nor as memory.
             let mut leaf = leaf.map_leaf(Leaf::detached);
@@ -73,6 +74,18 @@ impl Stash {
 }
 
 impl Stasher {
+    pub(super) fn add(&mut self, leaves: Vec<Node>, ledger: GroupMeta, needs_operator: bool) {
+        self.new.push(Stash { leaves, needs_operator, ledger });
+        if needs_operator {
+            self.durability = Durability::AwaitsCheckpoint;
+        }
+    }
+
+    /// Whether the replica is no longer needed for its stashes' sake.
+    pub(super) fn is_settled(&self) -> bool {
+        self.new.is_empty() && self.is_durable()
+    }
+
     /// Whether a crash would spare the stashes. Until then the log must not be told to forget what they hold.
     pub fn is_durable(&self) -> bool {
         self.durability == Durability::Durable
@@ -119,10 +132,7 @@ impl Core {
             return;
         }
         ledger.handoffs.pause(self.known_recovery(), 0);
-        self.stasher.new.push(Stash { leaves, needs_operator, ledger });
-        if needs_operator {
-            self.stasher.durability = Durability::AwaitsCheckpoint;
-        }
+        self.stasher.add(leaves, ledger, needs_operator);
     }
 
     /// Stashes these of its own leaves, until an operator has them dropped.
@@ -140,7 +150,7 @@ impl Core {
     }
 
     /// Returns the leaves whose keys a recovery has rebuilt since this state, without reading them.
-    pub(super) fn overlooked_leaves(&self, env: &Env) -> impl Iterator<Item = &Node> {
+    pub(super) fn overlooked_leaves(&self, env: &Context) -> impl Iterator<Item = &Node> {
         let known = self.known_recovery();
         let was_rebuilt = move |leaf: &&Node| {
             let version = Version::max(leaf.header.version, known.first_version());
@@ -151,7 +161,7 @@ impl Core {
     }
 
     /// Stashes the leaves that the entries from `first` on would change, as they would be at the end of the log.
-    pub(super) fn stash_log_from(&mut self, first: Index, env: &Env) {
+    pub(super) fn stash_log_from(&mut self, first: Index, env: &Context) {
         let (applied, last) = (self.consensus.applied().index, self.consensus.last());
         if first <= last.index && self.stasher.stashed_log.replace(last) != Some(last) {
             let entries: Vec<_> = self.consensus.entries_after(applied).collect();
@@ -173,7 +183,7 @@ impl Core {
 
     /// Call this before the entries from `first` on are given up on the word of a leader of `term`. Raft's proof that they were
     /// never committed does not reach across a leap.
-    fn give_up_log_from(&mut self, first: Index, term: Term, env: &Env) {
+    fn give_up_log_from(&mut self, first: Index, term: Term, env: &Context) {
         let first_term = self.consensus.term_at(first);
         if first_term.is_some_and(|own| term.has_leapt_since(own)) {
             self.stash_log_from(first, env);
@@ -181,14 +191,14 @@ impl Core {
     }
 
     /// Stashes what `append` would overwrite, if need be, and returns whether it may be taken now.
-    pub(crate) fn may_overwrite(&mut self, append: &RaftMessage, env: &Env) -> bool {
+    pub(crate) fn may_overwrite(&mut self, append: &RaftMessage, env: &Context) -> bool {
         let Some(first) = self.consensus.first_conflict_with(append) else { return true };
         self.give_up_log_from(first, append.term, env);
         self.stasher.is_durable()
     }
 
     /// Stashes what a complete copy with this `history` is about to replace. One checkpoint will hold both.
-    pub(crate) fn stash_before_install(&mut self, history: &History, env: &Env) {
+    pub(crate) fn stash_before_install(&mut self, history: &History, env: &Context) {
         let shared = self.consensus.unapplied_entries_of(history).count() as u64;
         let first = Index(self.consensus.applied().index.next().0 + shared);
         self.give_up_log_from(first, self.consensus.term(), env);
@@ -199,7 +209,7 @@ impl Core {
     }
 
     /// Stashes the runs whose handoffs have just ended, if the replica has heard late of that.
-    pub(crate) fn stash_departed_runs(&mut self, env: &Env) {
+    pub(crate) fn stash_departed_runs(&mut self, env: &Context) {
         for (run, build) in std::mem::take(&mut self.state.departed_runs) {
             if self.lag.may_lag(env.now) && !self.consensus.leads() {
                 self.stash(run, build, false);
@@ -257,7 +267,7 @@ impl Replica {
     }
 
     /// Stashes what only this replica may have, although it is dismissed. Returns whether it may be dropped now.
-    pub fn prepare_to_be_dropped(&mut self, env: &Env) -> bool {
+    pub fn prepare_to_be_dropped(&mut self, env: &Context) -> bool {
         let core = &mut self.core;
         if !self.is_halted && core.state.is_whole() {
             core.give_up_log_from(core.consensus.committed().next(), core.consensus.term(), env);
@@ -265,6 +275,6 @@ impl Replica {
                 core.stash_for_operator(core.overlooked_leaves(env).cloned().collect());
             }
         }
-        core.stasher.new.is_empty() && core.stasher.is_durable()
+        core.stasher.is_settled()
     }
 }

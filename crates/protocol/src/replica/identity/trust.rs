@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::heartbeat::RejoinPhase;
 use crate::replica::Core;
 use crate::{MachineId, Moment, Time};
@@ -67,13 +67,13 @@ impl Trust {
     }
 
     /// Says whether only a watermark speaks for the disk, so that the two may have been restored from one image.
-    pub fn may_be_image(&self, env: &Env) -> bool {
+    pub fn may_be_image(&self, env: &Network) -> bool {
         self.fits_watermark && !env.health.trusts_watermark && self.granted_at.is_none()
     }
 
     /// Says whether the replica should go on waiting for the log of `witness`. A trusted one does so only while that
     /// witness could become the leader.
-    pub fn waits_for(&self, witness: MachineId, core: &Core, env: &Env) -> bool {
+    pub fn waits_for(&self, witness: MachineId, core: &Core, env: &Network) -> bool {
         let Some(since) = self.granted_at else { return true };
         let peer = core.mates.live(witness, env).filter(|peer| peer.keeps_up());
         peer.is_some_and(|peer| peer.ability > RejoinPhase::Asking || env.now - since < TIMEOUT)

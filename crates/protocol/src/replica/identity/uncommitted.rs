@@ -13,7 +13,7 @@ use crate::Format;
 use crate::admin::recovery::{Doubt, Doubtful, SOUND_PART_BYTES};
 use crate::base::codec;
 use crate::base::raft::Payload;
-use crate::env::Env;
+use crate::env::{Context, Env};
 use crate::ops::{self, Command, WriteEffect};
 use crate::recovery::RecoveryReply;
 use crate::replica::{Core, Replica, apply};
@@ -45,7 +45,7 @@ impl Core {
 
 impl Replica {
     /// Whether a recovery may read it only after [`Replica::settle`].
-    pub fn awaits_word(&self, env: &Env) -> bool {
+    pub fn awaits_word(&self, env: &Context) -> bool {
         env.roster.is_salvaging(self.core.state.group()) && !self.core.conditional_writes().is_empty()
     }
 

@@ -22,7 +22,7 @@ use crate::base::planted::planted;
 use crate::base::raft::{Kind, Position, RaftMessage};
 use crate::cluster::identity::witness::witnesses_of;
 use crate::consensus::Consensus;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::Message;
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::receipts::ReceiptMessage;
@@ -56,11 +56,16 @@ impl Core {
         self.consensus.compare(receipt.prefix).is_covered()
     }
 
-    fn holds_roster(&self, env: &Env) -> bool {
+    fn holds_roster(&self, env: &Context) -> bool {
         self.state.group() == env.roster.home()
     }
 
-    fn tell(&self, machines: impl IntoIterator<Item = MachineId>, message: ReceiptMessage, env: &mut Env) {
+    fn tell(
+        &self,
+        machines: impl IntoIterator<Item = MachineId>,
+        message: ReceiptMessage,
+        env: &mut Network,
+    ) {
         machines.into_iter().for_each(|to| env.send(to, Message::Receipts(self.state.group(), message)));
     }
 }
@@ -155,7 +160,7 @@ impl ReceiptCheck {
     }
 
     /// Asks the witnesses that have not answered. A late answer counts for as long as the replica is not proven.
-    pub fn tick(&mut self, is_cleared: bool, core: &Core, env: &mut Env) {
+    pub fn tick(&mut self, is_cleared: bool, core: &Core, env: &mut Network) {
         let silent = self.silent(core, env);
         if is_cleared {
             self.cleared_at.get_or_insert(env.now);
@@ -185,26 +190,26 @@ impl ReceiptCheck {
         self.is_vouched = true;
     }
 
-    fn silent(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+    fn silent(&self, core: &Core, env: &Context) -> Vec<MachineId> {
         let mut silent = witnesses_of(core.state.group(), &env.roster);
         silent.retain(|witness| !self.answers.contains_key(witness));
         silent
     }
 
     /// Lists the witnesses for which the replica has been waiting for longer than any replica would.
-    pub fn overdue(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+    pub fn overdue(&self, core: &Core, env: &Context) -> Vec<MachineId> {
         let is_late = !self.is_settled && self.cleared_at.is_some_and(|at| env.now - at > ANSWER_TIMEOUT);
         if is_late { self.silent(core, env) } else { Vec::new() }
     }
 
-    fn handle_answer(&mut self, from: MachineId, held: Option<CommitReceipt>, core: &Core, env: &Env) {
+    fn handle_answer(&mut self, from: MachineId, held: Option<CommitReceipt>, core: &Core, env: &Context) {
         // Under load, a goal that moved with every answer might never be reached.
         self.answers.entry(from).or_insert(held);
         let witnesses = witnesses_of(core.state.group(), &env.roster);
         self.is_settled |= witnesses.iter().all(|witness| self.answers.contains_key(witness));
     }
 
-    fn receipts(&self, core: &Core, env: &Env) -> impl Iterator<Item = CommitReceipt> {
+    fn receipts(&self, core: &Core, env: &Context) -> impl Iterator<Item = CommitReceipt> {
         let of_roster = env.roster.receipt().filter(|&receipt| {
             core.holds_roster(env) && Some(receipt) != self.lost && !planted!(RosterIsNoWitness)
         });
@@ -212,7 +217,7 @@ impl ReceiptCheck {
     }
 
     /// Returns the latest receipt whose entry this log lacks.
-    pub fn unmet(&self, core: &Core, env: &Env) -> Option<CommitReceipt> {
+    pub fn unmet(&self, core: &Core, env: &Context) -> Option<CommitReceipt> {
         self.receipts(core, env)
             .filter(|receipt| !core.covers(receipt))
             .max_by_key(|receipt| receipt.position)
@@ -220,7 +225,7 @@ impl ReceiptCheck {
 
     /// Whether the replica may be proven, as far as the witnesses are concerned. A newcomer needs its leader's word, and
     /// waits for no silent witness. A learner that may be vouched for does, since it may be an old image of a voter.
-    pub fn allows_proof(&self, is_cleared: bool, core: &Core, env: &Env) -> bool {
+    pub fn allows_proof(&self, is_cleared: bool, core: &Core, env: &Context) -> bool {
         let is_newcomer = !self.may_be_vouched_for && core.consensus.membership().learners.contains(&env.me);
         let is_synced = |receipt| core.covers(&receipt) && receipt.position <= core.consensus.last_synced();
         // Until the restart check has passed, the machine's roster may be as old as the replica.
@@ -231,7 +236,7 @@ impl ReceiptCheck {
     }
 
     /// Whether the replica may act on this message, which it may not if that asks for a vote for too old a log.
-    pub fn admits(&self, message: &RaftMessage, core: &Core, env: &Env) -> bool {
+    pub fn admits(&self, message: &RaftMessage, core: &Core, env: &Context) -> bool {
         let is_new_enough = |receipt: CommitReceipt| message.position >= receipt.position;
         !matches!(message.kind, Kind::PreVote | Kind::Vote | Kind::SuccessorVote)
             || (self.is_settled
@@ -240,7 +245,7 @@ impl ReceiptCheck {
 }
 
 impl Replica {
-    pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &mut Env) {
+    pub fn handle_receipts(&mut self, from: MachineId, message: ReceiptMessage, env: &mut Network) {
         match message {
             ReceiptMessage::Held(start, held) if start == env.start => {
                 self.receipt_check.handle_answer(from, held, &self.core, env);

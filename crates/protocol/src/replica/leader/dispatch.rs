@@ -8,7 +8,7 @@ use rightlink_wire::{FailureKind, Op, Write};
 use super::Leader;
 use crate::admin::AdminReply;
 use crate::admin::merge::Mending;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::identity::mend::{self, Obstacle};
@@ -27,6 +27,7 @@ impl Leader {
     #[inline]
     pub(super) fn dispatch(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         if query.ask.may_change_records() {
+            self.chores.mandate.catch_up(&core.state.ledger, &mut self.proposals, env);
             self.revocations.catch_up(&env.roster, &core.state.ledger.sessions, &mut self.proposals);
             self.chores.leap.require(self.term, &core.state.ledger, &mut self.proposals, env);
             let clocks = || core.mates.span_of_clocks(core, env);
@@ -61,6 +62,7 @@ impl Leader {
             }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
             Ask::Pin(_) if core.state.ledger.format() < crate::Format::V10 => self.park(query, env),
+            Ask::Pin(ask) if core.state.ledger.ext.mandate.turn < ask.turn => self.park(query, env),
             Ask::Pin(ask) => match PinCommand::of(&ask.step, &core.state.ledger) {
                 // A question that is in the log of a leader that hears nobody could only wait.
                 Some(_) if !self.is_in_touch(core, env) => self.park(query, env),
@@ -118,7 +120,7 @@ impl Leader {
 
     /// Proposes a client's write, at once unless its command depends on the key's leaf.
     #[inline]
-    fn take_write(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+    fn take_write(&mut self, query: Query, core: &mut Core, env: &mut Network) {
         let write = write_of(&query);
         if write.is_conditional() {
             self.conditional_writes.push(query, env)
@@ -139,7 +141,7 @@ impl Leader {
         let mut points = mending.changes.iter().map(|change| Point::At(change.key));
         match points.find_map(|point| compaction::obstacle_to_write(point, &mut core.state.nodes, env)) {
             Some(unread) => Err(Obstacle::Unread(unread)),
-            None => mend::plan(mending, &mut core.state, &self.proposals, env),
+            None => mend::plan(mending, &mut core.state, &self.proposals, &mut env.storage),
         }
     }
 
@@ -158,17 +160,28 @@ impl Leader {
         } else {
             return self.rounds.push(query);
         };
+        if self.index_intake.is_used_up() {
+            let reason = "the index's group is short of time for its clients";
+            return env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
+        }
         self.chores.index_sweep.spare(&entries);
-        let most_a_leaf = env.roster.settings.leaf_records as usize;
-        // What entries cost goes by the leaves that they are for.
+        let limits = env.roster.settings.leaf_limits();
+        let full = limits.records.min(limits.bytes / (entries.first().map_or(0, |it| it.len()) + 1));
+        // Leaves that were cut full would all split at the next entry.
+        let most_a_leaf = (full - full / 8).max(1);
+        // A build's queries are larger, and move on before the planner could follow them.
+        let is_of_build = entries.len() > index::ENTRIES_A_QUERY;
         let store = index::storing(
             build,
             entries.into_iter(),
             most_a_leaf,
             &mut core.state,
             &mut self.proposals,
-            |point, nodes| {
-                self.chores.count(point, true, nodes, env);
+            |point, entries, nodes| {
+                self.index_intake.take(entries);
+                // They count as reads, or each leaf of a young index would pass for an edge.
+                (0..if is_of_build { 1 } else { entries })
+                    .for_each(|_| self.chores.count(point, false, nodes, env));
                 compaction::obstacle_to_write(point, nodes, env).is_none()
             },
         );

@@ -4,14 +4,15 @@
 //! gate stops, so it may be refused.
 
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Access, FailureKind, RESERVED_START, Reason, Write, is_reserved};
+use rightlink_wire::{Access, FailureKind, Keys, RESERVED_START, Reason, Write, is_reserved};
 
 use super::Leader;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::index::hide;
 use crate::ops::records::expired_puts::OldPut;
+use crate::ops::records::mandate;
 use crate::ops::tables;
 use crate::persist::Unread;
 use crate::replica::Core;
@@ -46,6 +47,7 @@ impl Leader {
         let place = query.ask.place();
         ownership(place, core)?;
         currency(query, core, env)?;
+        site(query, core, env)?;
         self.unshown_receipts(query, core, env)?;
         self.retention(query, core, env)?;
         self.admission(query, place.map(|(_, point)| point), core, env)
@@ -71,7 +73,7 @@ impl Leader {
         if env.is_too_late_for(query) {
             return Err(Stop::Answer(Answer::lapsed()));
         }
-        self.admission.claim_value(query, env);
+        self.admission.claim_value(query, &self.proposals, env);
         if !self.may_read(core) {
             return Err(Stop::Park);
         }
@@ -91,8 +93,12 @@ impl Leader {
 
     /// Is a write for the default table, or else for one that exists?
     #[inline]
-    fn reserved_keys(&self, query: &mut Query, core: &Core, env: &Env) -> Passage {
-        if query.ask.write().is_none_or(|write| write.declaration().keys.end_by(RESERVED_START)) {
+    fn reserved_keys(&self, query: &mut Query, core: &Core, env: &Context) -> Passage {
+        // A standby also removes the keys of tables that its backup has never had.
+        let passes = |write: &Write| {
+            write.declaration().keys.end_by(RESERVED_START) || matches!(write, Write::Mirror(_))
+        };
+        if query.ask.write().is_none_or(passes) {
             return Ok(());
         }
         if core.state.ledger.format() < Format::V10 {
@@ -112,7 +118,7 @@ impl Leader {
 
     /// Does a write stay out of the parcel index's range? One that begins before it is cut short.
     #[cold]
-    fn reserved_keys_in_format_9(&self, query: &mut Query, core: &Core, env: &Env) -> Passage {
+    fn reserved_keys_in_format_9(&self, query: &mut Query, core: &Core, env: &Context) -> Passage {
         let Some(write) = query.ask.write() else { return Ok(()) };
         // `upgrade finalize` reserves an id there, to see the end of the puts that were taken before the directory was sealed.
         let is_in_range = |query: &Query| query.ask.write().is_some_and(hide::is_for_range);
@@ -133,7 +139,7 @@ impl Leader {
 
     /// Have the receipts that a write had no room for been checked since its keys could last have gone back, here or elsewhere?
     #[inline]
-    fn unshown_receipts(&mut self, query: &Query, core: &Core, env: &Env) -> Passage {
+    fn unshown_receipts(&mut self, query: &Query, core: &Core, env: &Context) -> Passage {
         let checked_before = query.seen.checked_before;
         if checked_before == 0 || !query.ask.is_write() || env.format() < Format::V10 {
             return Ok(());
@@ -173,6 +179,11 @@ impl Leader {
         // What is refused is demand too.
         if let Some(point) = point.filter(|_| query.ask.is_load() && !is_held) {
             self.chores.count(point, write.is_some(), &core.state.nodes, env);
+            // A standby is then balanced for the load that it will have as the primary.
+            if let Some(Write::Mirror(mirror)) = write {
+                let rest = mirror.steps().into_iter().flat_map(|steps| steps.keys().skip(1));
+                rest.for_each(|key| self.chores.count(Point::At(key), true, &core.state.nodes, env));
+            }
         }
         let must_wait = self.chores.is_sealing_behind() && query.ask.value_bytes() > 0;
         let refusal = must_wait
@@ -191,16 +202,16 @@ impl Leader {
         }
         let point = point.filter(|_| write.is_some_and(may_add_page));
         let mut obstacle = |point| compaction::obstacle_to_write(point, &mut core.state.nodes, env);
-        let unread = match write {
+        let unread = match write.map(|write| write.declaration().keys) {
             // All are asked for, so that they are read side by side.
-            Some(Write::Atomic(atomic)) => atomic.keys().map(Point::At).filter_map(obstacle).last(),
+            Some(Keys::Steps(steps)) => steps.keys().map(Point::At).filter_map(obstacle).last(),
             _ => point.and_then(&mut obstacle),
         };
         unread.map_or(Ok(()), |unread| Err(Stop::AwaitPage(unread)))
     }
 
     #[inline]
-    pub(super) fn is_in_touch(&mut self, core: &Core, env: &Env) -> bool {
+    pub(super) fn is_in_touch(&mut self, core: &Core, env: &Network) -> bool {
         if env.now >= self.in_touch_until {
             let membership = core.consensus.membership();
             let overdue_at = |voter| if voter == env.me { Time::NEVER } else { env.peers.overdue_at(voter) };
@@ -240,9 +251,19 @@ fn ownership(place: Option<(Level, Point<'_>)>, core: &Core) -> Passage {
     if is_elsewhere { Err(Stop::Redirect) } else { Ok(()) }
 }
 
+/// Does the site's role allow this write?
+#[inline]
+fn site(query: &Query, core: &Core, env: &Context) -> Passage {
+    match query.ask.write().map(|write| mandate::judge(write, &core.state, env)) {
+        None | Some(mandate::Verdict::Propose) => Ok(()),
+        Some(mandate::Verdict::Wait) => Err(Stop::Park),
+        Some(mandate::Verdict::Answer(outcome)) => Err(Stop::Answer(Answer::Done { outcome, found: None })),
+    }
+}
+
 /// Do other groups still have what the client has seen of them, and has this leader applied enough to act?
 #[inline]
-fn currency(query: &Query, core: &mut Core, env: &mut Env) -> Passage {
+fn currency(query: &Query, core: &mut Core, env: &mut Network) -> Passage {
     match core.judge_foreign_receipts(&query.seen, env) {
         Verdict::Wait => Err(Stop::Park),
         Verdict::RolledBack(group) => Err(Stop::RefuseAsRolledBack(group)),

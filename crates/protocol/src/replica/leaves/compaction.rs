@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point, Version};
 
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::persist::Unread;
 use crate::state::{Leaf, Node, NodeKey, Nodes, PendingLayout};
 
@@ -74,12 +74,12 @@ impl LeafCompactor {
     }
 
     /// Queues the segments that fit by now, and goes on with the look for leaves that are missing from the queue.
-    pub fn tick(&mut self, nodes: &mut Nodes, env: &Env) {
-        if !env.storage.pages.keeps_uppers && nodes.upper_bytes() > 0 {
+    pub fn tick(&mut self, nodes: &mut Nodes, storage: &Storage) {
+        if !storage.pages.keeps_uppers && nodes.upper_bytes() > 0 {
             self.forgetting_from = nodes.forget_uppers(&self.forgetting_from, FORGOTTEN_A_TICK);
         }
         self.too_large.retain(|low, bytes| {
-            let fits = env.storage.log.room.fits_page(*bytes);
+            let fits = storage.log.room.fits_page(*bytes);
             self.untidy.extend(fits.then(|| low.clone()));
             !fits
         });
@@ -111,14 +111,13 @@ impl LeafCompactor {
             }
             let weight = if new_segment.is_some() { TIDIES_A_SEGMENT } else { 1 };
             work += weight;
-            if let Some(bytes) = new_segment.and_then(|leaf| size_that_does_not_fit(leaf, env)) {
+            if let Some(bytes) = new_segment.and_then(|leaf| size_that_does_not_fit(leaf, &mut env.storage)) {
                 self.too_large.insert(low, bytes);
                 continue;
             }
             let begun = match new_segment.is_some_and(|leaf| leaf.image().is_none()) {
-                true => {
-                    begin_layout(&low, nodes, env).map(|layout| _ = self.layouts.insert(low.clone(), layout))
-                }
+                true => begin_layout(&low, nodes, &mut env.storage)
+                    .map(|layout| _ = self.layouts.insert(low.clone(), layout)),
                 false => tidy(Point::At(&low), nodes, env),
             };
             if let Err(unread @ Unread::Reading(_)) = begun {
@@ -138,13 +137,13 @@ impl LeafCompactor {
         };
         for (low, layout) in self.layouts.iter().filter_map(stored).collect::<Vec<_>>() {
             let (version, pending) = self.layouts.remove(&low).expect("it was just seen");
-            env.storage.log.room.note_rewrite(layout.size.bytes, env.health.disk_full);
+            env.storage.log.room.note_rewrite(layout.size.bytes, env.net.health.disk_full);
             if nodes.get(&(Level::LEAF, low.clone())).is_some_and(|node| node.header.version == version) {
                 nodes.rearrange(Point::At(&low), |leaf| leaf.finish_layout(pending, layout, pages));
             }
             self.untidy.push_back(low);
             if self.untidy.len() > LAGGING_UNTIDY && env.storage.cache.is_squeezed() {
-                pages.layouts_lag_until = env.now + LAG_LASTS;
+                pages.layouts_lag_until = env.net.cx.now + LAG_LASTS;
             }
         }
     }
@@ -160,15 +159,19 @@ fn has_room(env: &Env) -> bool {
 
 /// Returns the size of a segment that has been read, if the store has no room for its page. Every later checkpoint would wait
 /// behind that. The size that the segment records is no guide, since the parts of a cut are all taken to be equal.
-fn size_that_does_not_fit(segment: &Leaf, env: &mut Env) -> Option<usize> {
-    let (room, pages) = (&env.storage.log.room, &mut env.storage.pages);
+fn size_that_does_not_fit(segment: &Leaf, storage: &mut Storage) -> Option<usize> {
+    let (room, pages) = (&storage.log.room, &mut storage.pages);
     room.store_bytes()?;
     pages.request_in_background(segment.pages()).ok()?;
     Some(segment.most_bytes(pages)).filter(|&bytes| !room.fits_page(bytes))
 }
 
-fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version, PendingLayout), Unread> {
-    let (point, pages) = (Point::At(low), &mut env.storage.pages);
+fn begin_layout(
+    low: &Key,
+    nodes: &mut Nodes,
+    storage: &mut Storage,
+) -> Result<(Version, PendingLayout), Unread> {
+    let (point, pages) = (Point::At(low), &mut storage.pages);
     let node = nodes.covering(Level::LEAF, point).expect("the segment is here");
     let (version, sealed, changed_at) = (node.header.version, node.ext.sealed, node.changed_at);
     node.leaf().map_or(Ok(()), |leaf| pages.request_in_background(leaf.pages()))?;
@@ -182,7 +185,7 @@ fn begin_layout(low: &Key, nodes: &mut Nodes, env: &mut Env) -> Result<(Version,
 /// Returns the page for which a write at `point` must wait, since it would give its leaf a page too many. The leaf is
 /// tidied as soon as it has been read. A write needs no page, so it does not wait for one that is damaged or hangs.
 pub fn obstacle_to_write(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Option<Unread> {
-    leaf_at(point, nodes).filter(|leaf| leaf.has_most_pages())?;
+    nodes.has_any_most_pages().then(|| leaf_at(point, nodes))?.filter(|leaf| leaf.has_most_pages())?;
     tidy(point, nodes, env).err().filter(|&unread| !env.storage.pages.is_unreadable(unread))
 }
 

@@ -4,10 +4,10 @@
 //! through the leaves that have changed since its last pass, and [recounts](Leaf::recount) those with several pages.
 
 use rightlink_tree::{Fences, Key, Level, Point};
-use rightlink_wire::{INDEX_START, TABLES_START};
+use rightlink_wire::{INDEX_START, TABLES_START, index_keys};
 
 use super::compaction::LeafCompactor;
-use crate::env::Env;
+use crate::env::{Env, Storage};
 use crate::persist::Unread;
 use crate::state::{GroupState, Leaf, Node, Nodes};
 use crate::{Index, Time};
@@ -39,14 +39,16 @@ pub struct Recount {
 impl Recount {
     pub fn tick(&mut self, state: &mut GroupState, compactor: &mut LeafCompactor, env: &mut Env) {
         if state.ledger.ext.indexed.build.is_on() {
-            self.count_shared_leaves(&state.nodes, env);
+            self.count_shared_leaves(&state.nodes, &mut env.storage);
         }
         let nodes = &mut state.nodes;
         let activity = (env.counters.reads + env.counters.writes, nodes.edited_at());
         let is_idle = std::mem::replace(&mut self.activity, activity) == activity;
         let allowance = if is_idle { BYTES_AN_IDLE_TICK } else { BYTES_A_BUSY_TICK };
         self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
-        self.reading.retain(|low| matches!(recount(low, nodes, compactor, env), Err(Unread::Reading(_))));
+        self.reading.retain(|low| {
+            matches!(recount(low, nodes, compactor, &mut env.storage), Err(Unread::Reading(_)))
+        });
         if self.pass.is_none() && nodes.edited_at() != self.done_to {
             let rest_until = *self.rest_until.get_or_insert(env.now + env.limits.recount_rest);
             self.pass = (env.now >= rest_until).then(|| (nodes.edited_at(), Key::first()));
@@ -78,7 +80,9 @@ impl Recount {
                 self.pass = Some((up_to, node.fences().low.clone()));
                 return;
             }
-            let is_due = self.done_to < node.changed_at && !node.leaving;
+            // Entries replace nothing, and a recount would have their leaf saved.
+            let has_only_new_entries = node.is_deferred && index_keys().encloses(node.fences());
+            let is_due = self.done_to < node.changed_at && !node.leaving && !has_only_new_entries;
             match node.leaf().filter(|leaf| is_due && leaf.is_layered()) {
                 // The compactor needs the disk first, and the next pass comes back.
                 Some(_) if node.awaits_layout() => up_to = up_to.min(Index(node.changed_at.0 - 1)),
@@ -93,11 +97,11 @@ impl Recount {
         (self.done_to, self.rest_until) = (up_to, None);
     }
 
-    fn count_shared_leaves(&mut self, nodes: &Nodes, env: &mut Env) {
+    fn count_shared_leaves(&mut self, nodes: &Nodes, storage: &mut Storage) {
         for (end, counted) in INDEX_ENDS.into_iter().zip(&mut self.shared_leaves) {
             if let Some(node) = shared_leaf(nodes, end).filter(|node| node.changed_at != counted.1)
                 && node.leaf().is_some_and(|leaf| leaf.image().is_none())
-                && let Ok(image) = node.image(&mut env.storage.pages)
+                && let Ok(image) = node.image(&mut storage.pages)
             {
                 let keys = image.leaf().map_or(0, |records| records.within(&Fences::new(end, None)).len());
                 *counted = (keys, node.changed_at);
@@ -111,14 +115,19 @@ fn shared_leaf<'a>(nodes: &'a Nodes, bound: &[u8]) -> Option<&'a Node> {
     nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low[..] < *bound)
 }
 
-fn recount(low: &Key, nodes: &mut Nodes, compactor: &mut LeafCompactor, env: &mut Env) -> Result<(), Unread> {
+fn recount(
+    low: &Key,
+    nodes: &mut Nodes,
+    compactor: &mut LeafCompactor,
+    storage: &mut Storage,
+) -> Result<(), Unread> {
     let point = Point::At(low);
     let Some(leaf) = nodes.serving(Level::LEAF, point).and_then(Node::leaf).filter(|leaf| leaf.is_layered())
     else {
         return Ok(());
     };
-    env.storage.pages.request_in_background(leaf.pages())?;
-    nodes.rearrange(point, |leaf| leaf.recount(&mut env.storage.pages));
+    storage.pages.request_in_background(leaf.pages())?;
+    nodes.rearrange(point, |leaf| leaf.recount(&mut storage.pages));
     let is_hollow = nodes.serving(Level::LEAF, point).and_then(Node::leaf).is_some_and(Leaf::is_hollow);
     compactor.add(Vec::from_iter(is_hollow.then(|| (Level::LEAF, low.clone()))));
     Ok(())

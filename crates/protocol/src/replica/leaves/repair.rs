@@ -15,7 +15,7 @@ use super::recount::Recount;
 use super::repair_transfer::{Fetch, Replacement, Supplies};
 use super::scrub::Scrub;
 use crate::admin::UnreadableRun;
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::message::leaves::{MendMessage, Want};
 use crate::replica::Core;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
@@ -110,12 +110,12 @@ impl PageRepair {
             && let Some(verified) =
                 self.scrub.tick(core, env).filter(|_| !env.storage.pages.damaged().is_empty())
         {
-            self.look(&verified, usize::MAX, core, env);
+            self.look(&verified, usize::MAX, core, &env.storage);
         }
         self.recount.tick(&mut core.state, &mut self.tidier, env);
-        self.tidier.tick(&mut core.state.nodes, env);
+        self.tidier.tick(&mut core.state.nodes, &env.storage);
         self.past_sweep.tick(&mut core.state, env);
-        self.find_wounds(core, env);
+        self.find_wounds(core, &mut env.storage);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
         if self.damage_seen > seen_before || !self.wounds.is_empty() {
@@ -154,26 +154,26 @@ impl PageRepair {
         self.fetch = Some(Fetch::begin(peer, wants, self.patience, core, env));
     }
 
-    fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
-        let damaged = env.storage.pages.damaged();
+    fn find_wounds(&mut self, core: &mut Core, storage: &mut Storage) {
+        let damaged = storage.pages.damaged();
         self.wounds.retain(|(page, _), _| damaged.contains(page));
         // They are measured again at once, since operators are told only of the wounds that are known.
         let is_stale = |wound: &DamagedLeaf| wound.asks >= MAX_ASKS;
         let stale: Vec<_> = self.wounds.values().filter(|w| is_stale(w)).map(|w| w.fences.clone()).collect();
         self.wounds.retain(|_, wound| !is_stale(wound));
-        stale.iter().for_each(|fences| _ = self.look(fences, LOOKS_A_TICK, core, env));
+        stale.iter().for_each(|fences| _ = self.look(fences, LOOKS_A_TICK, core, storage));
         if self.looking_from.is_none() && !damaged.iter().eq(&self.looked_for) {
             (self.looked_for, self.looking_from) = (damaged.iter().copied().collect(), Some(Key::first()));
         }
         if let Some(from) = self.looking_from.take() {
             let most = if damaged.len() <= FEW_PAGES { LOOKS_A_TICK } else { LOOKS_A_TICK / 16 };
-            self.looking_from = self.look(&Fences::new(&from, None), most, core, env);
+            self.looking_from = self.look(&Fences::new(&from, None), most, core, storage);
         }
     }
 
     /// Notes the wounds of at most `most` of these leaves, and returns where it stopped short.
-    fn look(&mut self, keys: &Fences, most: usize, core: &Core, env: &Env) -> Option<Key> {
-        let damaged = env.storage.pages.damaged();
+    fn look(&mut self, keys: &Fences, most: usize, core: &Core, storage: &Storage) -> Option<Key> {
+        let damaged = storage.pages.damaged();
         for (looked_at, node) in core.state.nodes.overlapping(Level::LEAF, keys).enumerate() {
             if looked_at == most || self.wounds.len() >= MAX_WOUNDS {
                 return Some(node.fences().low.clone());
@@ -191,7 +191,7 @@ impl PageRepair {
         None
     }
 
-    pub fn handle(&mut self, from: MachineId, message: MendMessage, env: &mut Env) {
+    pub fn handle(&mut self, from: MachineId, message: MendMessage, env: &mut Network) {
         match message {
             MendMessage::Request(id, wants, pull) => self.supplies.handle_request(from, id, wants, pull, env),
             MendMessage::Pull(pull) => self.supplies.handle_pull(from, pull, env),
@@ -218,7 +218,13 @@ impl PageRepair {
         // There may be thousands of wounds, and a poll comes with every request.
         if std::mem::take(&mut self.has_ticked) || !usable.is_empty() {
             for Replacement { page, fences, as_of, records } in usable {
-                replace_page(page, PagePart { fences, records }, as_of.index, &mut core.state.nodes, env);
+                replace_page(
+                    page,
+                    PagePart { fences, records },
+                    as_of.index,
+                    &mut core.state.nodes,
+                    &mut env.storage,
+                );
             }
             self.close_wounds(core, env);
         }
@@ -259,7 +265,7 @@ fn leaves_using<'a>(page: PageId, fences: &'a Fences, nodes: &'a Nodes) -> impl 
 
 /// Puts records that are as of the entry `as_of` in the place of the damaged page, for those of their keys that still need it.
 /// They are of no use to a leaf that has absorbed a neighbour since, whose wound is measured again after [`MAX_ASKS`].
-fn replace_page(page: PageId, part: PagePart, as_of: Index, nodes: &mut Nodes, env: &mut Env) {
+fn replace_page(page: PageId, part: PagePart, as_of: Index, nodes: &mut Nodes, storage: &mut Storage) {
     let mut hurt = Vec::new();
     for node in nodes.overlapping(Level::LEAF, &part.fences) {
         let Some(leaf) = node.leaf().filter(|leaf| leaf.merged_at() <= as_of) else { continue };
@@ -268,7 +274,7 @@ fn replace_page(page: PageId, part: PagePart, as_of: Index, nodes: &mut Nodes, e
         hurt.extend(ranges.map(|keys| (keys, node.fences().clone(), node.changed_at.min(as_of))));
     }
     if !hurt.is_empty() {
-        let sound = env.storage.pages.save(part.records);
+        let sound = storage.pages.save(part.records);
         for (keys, fences, as_of) in hurt {
             nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, keys, &fences, as_of));
         }

@@ -13,7 +13,7 @@ use rightlink_tree::{Fences, Level, Point, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::base::identity::history::Prefix;
-use crate::env::Env;
+use crate::env::{Context, Env, Network, Storage};
 use crate::message::leaves::{MendMessage, RequestId, Want};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
@@ -46,7 +46,13 @@ pub struct Fetch {
 
 impl Fetch {
     /// Sends the request, and waits at least `patience` for the answer to begin.
-    pub fn begin(peer: MachineId, wants: Vec<Want>, patience: Duration, core: &Core, env: &mut Env) -> Fetch {
+    pub fn begin(
+        peer: MachineId,
+        wants: Vec<Want>,
+        patience: Duration,
+        core: &Core,
+        env: &mut Network,
+    ) -> Fetch {
         let (request, mut receiver) = (env.rng.u64(..), Receiver::new(env.limits.piece_bytes, env.now));
         let pull = receiver.poll_pull(env.now, &mut env.wake).expect("the first pull is due at once");
         receiver.pause_until(env.now + patience);
@@ -61,7 +67,7 @@ impl Fetch {
     }
 
     /// Returns the leaves that `piece` completes.
-    pub fn handle_piece(&mut self, request: RequestId, piece: Piece, env: &mut Env) -> Vec<Replacement> {
+    pub fn handle_piece(&mut self, request: RequestId, piece: Piece, env: &mut Network) -> Vec<Replacement> {
         if request != self.request || self.is_over {
             return Vec::new();
         }
@@ -90,7 +96,7 @@ impl Fetch {
     }
 
     /// Says whether the request has been answered in full, or never will be.
-    pub fn is_over(&self, core: &Core, env: &Env) -> bool {
+    pub fn is_over(&self, core: &Core, env: &Network) -> bool {
         self.is_over || self.receiver.has_timed_out(env.now) || core.mates.live(self.peer, env).is_none()
     }
 }
@@ -113,7 +119,7 @@ impl Supplies {
         request: RequestId,
         wants: Vec<Want>,
         pull: Pull,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         if self.0.get(&from).is_none_or(|supply| supply.request != request) {
             let sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
@@ -121,7 +127,7 @@ impl Supplies {
         }
     }
 
-    pub fn handle_pull(&mut self, from: MachineId, pull: Pull, env: &Env) {
+    pub fn handle_pull(&mut self, from: MachineId, pull: Pull, env: &Context) {
         if let Some(supply) = self.0.get_mut(&from) {
             supply.sender.handle_pull(pull, env.now);
         }
@@ -130,7 +136,7 @@ impl Supplies {
     /// Reads on for each request, and sends the pieces that are due.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
         self.0.retain(|&peer, supply| {
-            supply.fill(core, env);
+            supply.fill(core, &mut env.storage);
             for piece in supply.sender.poll_pieces(env.now) {
                 core.send(peer, ReplicaMessage::Mend(MendMessage::Piece(supply.request, piece)), env);
             }
@@ -141,7 +147,7 @@ impl Supplies {
 
 impl Supply {
     /// Writes the next leaves to the stream, as far as they are in memory. It leaves out what this replica cannot give.
-    fn fill(&mut self, core: &Core, env: &mut Env) {
+    fn fill(&mut self, core: &Core, storage: &mut Storage) {
         let as_of = core.consensus.applied_prefix();
         let first_leaf = |want: &Want| {
             core.state
@@ -153,8 +159,8 @@ impl Supply {
             let Some(want) = self.wants.pop_front() else { return self.sender.close() };
             let Some(node) = first_leaf(&want) else { continue };
             let keys = want.fences.intersect(node.fences()).expect("the leaf covers the low key");
-            let Some((fences, records)) = read_first(node, keys, env) else {
-                read_ahead(self.wants.iter().filter_map(first_leaf), &mut env.storage.pages);
+            let Some((fences, records)) = read_first(node, keys, storage) else {
+                read_ahead(self.wants.iter().filter_map(first_leaf), &mut storage.pages);
                 return self.wants.push_front(want);
             };
             if let Some(rest) = want.fences.without(&fences).next() {
@@ -169,8 +175,8 @@ impl Supply {
 
 /// Returns the first range of the node's `keys`, with its records unless they are damaged, or `None` while they are being read.
 /// The range has all the keys, except in a damaged segment, which is read a leaf at a time.
-fn read_first(node: &Node, keys: Fences, env: &mut Env) -> Option<(Fences, Option<Arc<Records>>)> {
-    let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+fn read_first(node: &Node, keys: Fences, storage: &mut Storage) -> Option<(Fences, Option<Arc<Records>>)> {
+    let (pages, cache) = (&mut storage.pages, &mut storage.cache);
     match node.image(pages) {
         Ok(image) => {
             let records = image.leaf().map(|records| Arc::new(records.clip(&keys)));

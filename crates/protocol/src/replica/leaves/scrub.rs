@@ -6,7 +6,7 @@ use rightlink_tree::{Fences, High, Key, Level};
 
 use super::repair::{MEND_BYTES_A_TICK, MENDS_A_TICK};
 use crate::Time;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::persist::{Pages, Unread};
 use crate::replica::Core;
 use crate::storage::PageId;
@@ -37,7 +37,7 @@ pub struct Scrub {
     is_hurried: bool,
 }
 
-fn shortest_rest(env: &mut Env) -> Duration {
+fn shortest_rest(env: &mut Network) -> Duration {
     let usual = env.limits.shortest_scrub_rest;
     if env.is_crowded { usual + usual.mul_f32((CROWDED_REST_FACTOR - 1.0) * env.rng.f32()) } else { usual }
 }

@@ -9,10 +9,10 @@ use rightlink_wire::{FailureKind, Op, Reason, Write, words};
 use super::background;
 use super::session_reserve::SessionReserve;
 use crate::admin::Chore;
-use crate::base::overload::value_budget::LeaderBudget;
+use crate::base::overload::value_budget::{LeaderBudget, PETTY_VALUE_BYTES};
 use crate::base::raft::{Payload, RaftMessage};
 use crate::checkpoint::Checkpoints;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::records::logged;
@@ -36,6 +36,8 @@ const NEED_SETTLES: Duration = Duration::from_millis(10);
 /// A follower takes no more of its group's commands while this much of them waits for its disk. It is what a leader may have
 /// in flight. A checkpoint saves those entries in one row, which is in memory several times while it is written.
 const UNSYNCED_BYTES_A_GROUP: usize = VALUE_BUDGET_BYTES / 2;
+/// About what a write takes in the log besides its key and its value.
+const COMMAND_BYTES: usize = 48;
 pub const STALLED: &str =
     "the group can commit nothing, since most of its replicas have stopped writing to their disks";
 const MEMORY_FULL: &str = "a machine of the key's group has as many leaves as its memory allows, and needs a larger \
@@ -78,11 +80,19 @@ impl Admission {
         self.session_reserve.tick(&core.state.ledger.sessions, &env.limits, env.now);
     }
 
-    /// Counts the query's value, or marks the query as one for which there is no room.
+    /// Counts the query's value, or marks the query as one for which there is no room. Once the queue of `proposals` is filling,
+    /// small writes count too, so that it is known whose they are when it is full.
     #[inline]
-    pub fn claim_value(&mut self, query: &mut Query, env: &Env) {
-        let (bytes, sender) = (query.ask.value_bytes(), query.asker.sender(env.me));
-        self.values.claim(&mut query.claim, bytes, sender, &env.load.held_by_leaders);
+    pub fn claim_value(&mut self, query: &mut Query, proposals: &Proposals, env: &Network) {
+        let Some(write) = query.ask.write() else { return };
+        let (bytes, machine) = (query.ask.value_bytes(), &env.load.held_by_leaders);
+        if bytes > PETTY_VALUE_BYTES {
+            let sender = query.asker.sender(env.me);
+            self.values.claim(&mut query.claim, bytes, sender, machine);
+        } else if proposals.pending_bytes() > env.limits.queue_bytes / 4 {
+            let (bytes, sender) = (bytes + write.key().len() + COMMAND_BYTES, query.asker.sender(env.me));
+            self.values.count(&mut query.claim, bytes, sender, machine);
+        }
     }
 
     #[inline]
@@ -216,7 +226,7 @@ impl Admission {
 
     /// Whether there is room for the write's id, in its depot's allowance or else in its party's share of the reserve.
     #[inline]
-    fn can_remember(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> bool {
+    fn can_remember(&mut self, query: &Query, write: &Write, core: &Core, env: &Context) -> bool {
         let (sessions, attempt) = (&core.state.ledger.sessions, logged::attempt_of(query));
         sessions.has_room_for(&attempt, write, self.session_bytes_elsewhere, &env.limits)
             || query.asker.sender(env.me).is_some_and(|sender| {
@@ -225,7 +235,7 @@ impl Admission {
     }
 
     /// Whether the group can take nodes from another.
-    pub fn is_open(&self, core: &Core, env: &Env) -> bool {
+    pub fn is_open(&self, core: &Core, env: &Context) -> bool {
         !env.is_held(Chore::Moves)
             && env.roster.is_open(core.state.group())
             && membership::is_whole(core, env)

@@ -26,3 +26,9 @@ pub fn must_wait(core: &Core, env: &Env) -> bool {
     let has_asked = |member| core.mates.live(member, env).is_some_and(|mate| mate.ext.needs_pause);
     needs_pause(env) || core.consensus.membership().members().any(has_asked)
 }
+
+/// Whether clients' requests wait for the thread of this machine, or of a member that is in touch.
+pub fn are_requests_queueing(core: &Core, env: &Env) -> bool {
+    let has_said = |member| core.mates.live(member, env).is_some_and(|mate| mate.ext.is_queueing);
+    env.load.gauge.is_queueing(env.now, &env.limits) || core.consensus.membership().members().any(has_said)
+}

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rightlink_wire::{Cost, FailureKind, Outcome};
 
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::query::{Answer, Ask, Origin, Query};
 use crate::{MachineId, PartyId};
 
@@ -29,19 +29,19 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 /// How much one replica has built in the present poll.
 #[derive(Default)]
-pub struct AnswerBudget {
+struct AnswerBudget {
     poll: u64,
     spent: usize,
 }
 
 impl AnswerBudget {
     /// Whether the answer to this read may be built now.
-    pub fn allows(&self, query: &Query, env: &Env) -> bool {
+    fn allows(&self, query: &Query, env: &Context) -> bool {
         !self.is_spent(env) && !Source::of(query).is_congested(env)
     }
 
     /// Returns what the answer cost.
-    pub fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Env) -> usize {
+    fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Context) -> usize {
         let least = match read.cost() {
             // It may have looked through a megabyte of records.
             Cost::Walk => BYTES_A_TURN,
@@ -53,13 +53,13 @@ impl AnswerBudget {
         self.charge(outcome.payload_bytes().max(least), env)
     }
 
-    fn charge(&mut self, cost: usize, env: &Env) -> usize {
+    fn charge(&mut self, cost: usize, env: &Context) -> usize {
         let earlier = if self.poll == env.polls { self.spent } else { 0 };
         *self = AnswerBudget { poll: env.polls, spent: earlier + cost };
         cost
     }
 
-    fn is_spent(&self, env: &Env) -> bool {
+    fn is_spent(&self, env: &Context) -> bool {
         self.poll == env.polls && self.spent >= BYTES_A_POLL
     }
 }
@@ -78,7 +78,7 @@ impl Source {
         }
     }
 
-    fn is_congested(self, env: &Env) -> bool {
+    fn is_congested(self, env: &Context) -> bool {
         matches!(self, Source::Machine(machine) if env.congested.contains(&machine))
     }
 }
@@ -104,7 +104,7 @@ pub struct ReadBacklog {
 impl ReadBacklog {
     /// Hands the read back if it may be served at once. Otherwise it comes from [`ReadBacklog::next`], or is refused.
     #[inline]
-    pub fn admit(&mut self, query: Query, env: &mut Env) -> Option<Query> {
+    pub fn admit(&mut self, query: Query, env: &mut Network) -> Option<Query> {
         if self.turns.is_empty() && self.budget.allows(&query, env) {
             return Some(query);
         }
@@ -124,8 +124,12 @@ impl ReadBacklog {
         None
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.turns.is_empty()
+    }
+
     /// Whether a read that is admitted now will probably be served at once.
-    pub fn has_room(&self, env: &Env) -> bool {
+    pub fn has_room(&self, env: &Context) -> bool {
         self.turns.is_empty() && !self.budget.is_spent(env)
     }
 
@@ -135,20 +139,20 @@ impl ReadBacklog {
     }
 
     /// Notes that the read which was handed out last has looked through so many changes, whatever its answer holds.
-    pub fn spend_on_changes(&mut self, changes: usize, env: &Env) {
+    pub fn spend_on_changes(&mut self, changes: usize, env: &Context) {
         let cost = self.budget.charge(BYTES_A_CHANGE * changes, env);
         self.spent_in_turn += if self.turns.is_empty() { 0 } else { cost };
     }
 
     /// Notes the answer to the read that was handed out last.
     #[inline]
-    pub fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Env) {
+    pub fn spend(&mut self, read: &Ask, outcome: &Outcome, env: &Context) {
         let cost = self.budget.spend(read, outcome, env);
         self.spent_in_turn += if self.turns.is_empty() { 0 } else { cost };
     }
 
     /// Returns the waiting read whose turn it is, if this poll may build its answer.
-    pub fn next(&mut self, env: &mut Env) -> Option<Query> {
+    pub fn next(&mut self, env: &mut Network) -> Option<Query> {
         if !self.turns.is_empty() && self.budget.is_spent(env) {
             env.wake_at(env.now);
             return None;
@@ -171,7 +175,7 @@ impl ReadBacklog {
     }
 
     /// Refuses the reads that have waited for too long.
-    pub fn tick(&mut self, env: &mut Env) {
+    pub fn tick(&mut self, env: &mut Network) {
         self.queues.retain(|_, queue| {
             while queue.front().is_some_and(|query| env.now - query.arrived >= LONGEST_WAIT) {
                 queue.pop_front().into_iter().for_each(|query| refuse(query, env));
@@ -186,9 +190,9 @@ impl ReadBacklog {
     }
 }
 
-fn refuse(query: Query, env: &mut Env) {
+fn refuse(query: Query, env: &mut Network) {
     env.counters.refusals += 1;
     let reason =
-        "this caller has asked for more rows at once than the group's leader can send. Nothing was changed.";
+        "this caller has asked for more rows at once than this machine can send. Nothing was changed.";
     env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
 }

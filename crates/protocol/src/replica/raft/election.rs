@@ -7,7 +7,7 @@ use rightlink_tree::GroupId;
 
 use crate::base::raft::{Kind, RaftMessage};
 use crate::base::time::doubled;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::replica::Core;
 use crate::{MachineId, Time};
@@ -40,7 +40,7 @@ pub struct Election {
 }
 
 impl Election {
-    pub fn new(group: GroupId, env: &mut Env) -> Election {
+    pub fn new(group: GroupId, env: &mut Network) -> Election {
         let mut election = Election {
             group,
             last_leader: None,
@@ -63,29 +63,29 @@ impl Election {
     }
 
     /// Returns when to campaign again if the vote that has just begun, after `failures` others, elects nobody.
-    fn vote_deadline(&self, failures: u32, env: &mut Env) -> Time {
+    fn vote_deadline(&self, failures: u32, env: &mut Network) -> Time {
         env.running_time() + jittered(doubled(FIRST_VOTE, failures, LONGEST_VOTE) + self.allowance, env)
     }
 
     /// Gives another replica the time to lead.
-    pub fn defer(&mut self, env: &Env) {
+    pub fn defer(&mut self, env: &Network) {
         self.wait(env.peers.silence().max(self.allowance), None, env);
     }
 
-    fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Env) {
+    fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Network) {
         self.campaign_at = env.running_time() + patience + self.turn(&[leader], env);
         (self.pre_votes, self.votes) = (0, 0);
     }
 
     /// How long this replica lets others go first, not counting those that are out of the running.
-    fn turn(&self, out: &[Option<MachineId>], env: &Env) -> Duration {
+    fn turn(&self, out: &[Option<MachineId>], env: &Network) -> Duration {
         let members =
             env.roster.members_of(self.group).iter().filter(|&&member| !out.contains(&Some(member)));
         let ahead = members.take_while(|&&member| member != env.me).count() as u32;
         STAGGER * if env.health.is_fit(env.now) { ahead } else { ahead + 8 }
     }
 
-    fn hear_leader(&mut self, leader: MachineId, env: &Env) {
+    fn hear_leader(&mut self, leader: MachineId, env: &Network) {
         self.last_leader = Some(leader);
         let patience = env.peers.patience_with(leader);
         self.loyal_until = env.running_time() + patience.mul_f32(LOYALTY);
@@ -93,7 +93,7 @@ impl Election {
     }
 
     /// The leader's connection closed, or it says that it no longer leads. There is nothing to wait for.
-    pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Env) {
+    pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Network) {
         core.consensus.follow(core.consensus.term(), None);
         self.loyal_until = Time::ZERO;
         self.campaign_at = env.running_time() + self.turn(&[Some(leader)], env);
@@ -104,7 +104,7 @@ impl Election {
         from: MachineId,
         standing: &ReplicaHeartbeat,
         core: &mut Core,
-        env: &Env,
+        env: &Network,
     ) {
         let (term, leader) = (core.consensus.term(), core.consensus.leader());
         if standing.leads && standing.term >= term {
@@ -122,7 +122,7 @@ impl Election {
     }
 
     /// Notes what a message says about the election, and returns whether Raft should see it.
-    pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &mut Env) -> bool {
+    pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &mut Network) -> bool {
         match message.kind {
             Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => {
                 self.hear_leader(from, env)
@@ -145,12 +145,12 @@ impl Election {
         true
     }
 
-    fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Env) -> bool {
+    fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Network) -> bool {
         let follows_another = core.consensus.leader().is_some_and(|leader| leader != candidate);
         core.consensus.leads() || (follows_another && env.running_time() < self.loyal_until)
     }
 
-    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+    pub fn poll(&mut self, core: &mut Core, env: &mut Network) {
         let is_candidate = core.consensus.is_candidate();
         let became_candidate = is_candidate && !self.was_candidate;
         self.was_candidate = is_candidate;
@@ -170,6 +170,6 @@ impl Election {
     }
 }
 
-fn jittered(span: Duration, env: &mut Env) -> Duration {
+fn jittered(span: Duration, env: &mut Network) -> Duration {
     span + span * env.rng.u32(0..100) / 200
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::membership;
 use crate::base::condition::Condition;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::replica::Core;
 use crate::roster::Change;
@@ -30,7 +30,7 @@ pub struct FailureReporter {
 
 impl FailureReporter {
     /// Silence counts only while the group has a majority. Otherwise it may be this machine that is cut off.
-    pub fn tick(&mut self, has_majority: bool, core: &Core, env: &Env) {
+    pub fn tick(&mut self, has_majority: bool, core: &Core, env: &Network) {
         let elapsed = (env.now - std::mem::replace(&mut self.ticked_at, env.now)).min(LONGEST_TICK);
         let members = env.roster.members_of(core.state.group()).iter().copied();
         let silent = members.filter(|&member| member != env.me && is_lost(member, core, env));
@@ -87,7 +87,7 @@ impl FailureReporter {
 /// If most of the members have hung disks, the group can change nothing. But members that only fail their reads still
 /// vote, so one sound disk is enough to replace them from. Full ones vote and can be read, so they need only a machine
 /// that has room.
-fn is_lost(member: MachineId, core: &Core, env: &Env) -> bool {
+fn is_lost(member: MachineId, core: &Core, env: &Network) -> bool {
     let is_faulty = |machine| Some(core.condition_of(machine, env)? == Condition::Faulty);
     let (membership, is_sound) = (core.consensus.membership(), |voter| is_faulty(voter) == Some(false));
     let can_be_replaced = || {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::admin::is_far_behind;
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat, ReplicaHeartbeatExt};
 use crate::persist::SWAMPED;
 use crate::replica::Core;
@@ -61,6 +61,8 @@ impl ReplicaHeartbeat {
             ext: ReplicaHeartbeatExt {
                 lags_in_layouts: env.now < env.storage.pages.layouts_lag_until,
                 needs_pause: background::needs_pause(env),
+                is_queueing: env.format() >= crate::Format::V10
+                    && env.load.gauge.is_queueing(env.now, &env.limits),
                 ..Default::default()
             },
         }
@@ -103,19 +105,19 @@ impl GroupPeers {
         self.standings.remove(&machine);
     }
 
-    pub fn expire(&mut self, env: &Env) {
+    pub fn expire(&mut self, env: &Network) {
         self.standings
             .retain(|&mate, (_, heard_at)| env.now - *heard_at < STANDING_LIFE + env.peers.slack_with(mate));
     }
 
     /// The standing of a mate that is in touch.
-    pub fn live(&self, machine: MachineId, env: &Env) -> Option<&ReplicaHeartbeat> {
+    pub fn live(&self, machine: MachineId, env: &Network) -> Option<&ReplicaHeartbeat> {
         let (standing, _) = self.standings.get(&machine)?;
         env.hears(machine).then_some(standing)
     }
 
     /// The mates that are in touch and say that they lead, with a membership of this generation or a later one.
-    pub fn live_leaders(&self, generation: u64, env: &Env) -> impl Iterator<Item = &ReplicaHeartbeat> {
+    pub fn live_leaders(&self, generation: u64, env: &Network) -> impl Iterator<Item = &ReplicaHeartbeat> {
         let live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
         live.filter(move |standing| standing.leads && standing.generation >= generation)
     }
@@ -129,23 +131,23 @@ impl GroupPeers {
     }
 
     /// Whether this replica would be smaller if it had the state of `mate`.
-    pub fn is_smaller(&self, mate: MachineId, core: &Core, env: &Env) -> bool {
+    pub fn is_smaller(&self, mate: MachineId, core: &Core, env: &Network) -> bool {
         self.live(mate, env).is_some_and(|mate| mate.bytes < core.state.nodes.total().bytes as u64)
     }
 
     /// Whether some mate that is in touch has a full disk.
-    pub fn is_any_full(&self, env: &Env) -> bool {
+    pub fn is_any_full(&self, env: &Network) -> bool {
         self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.disk_full)
     }
 
     /// Whether some mate with a sound disk needs a pause in sealing.
-    pub fn lags_any_in_layouts(&self, env: &Env) -> bool {
+    pub fn lags_any_in_layouts(&self, env: &Network) -> bool {
         let mut mates = self.standings.keys().filter_map(|&mate| self.live(mate, env));
         mates.any(|mate| mate.ext.lags_in_layouts && mate.keeps_up())
     }
 
     /// False if full disks are what keeps the group from a majority. A silent voter is no help then.
-    pub fn majority_has_room(&self, core: &Core, env: &Env) -> bool {
+    pub fn majority_has_room(&self, core: &Core, env: &Network) -> bool {
         self.majority_is_not(env.health.disk_full, |mate| mate.disk_full, core, env)
     }
 
@@ -160,7 +162,7 @@ impl GroupPeers {
     }
 
     /// Likewise of hung logs.
-    pub fn majority_can_sync(&self, core: &Core, env: &Env) -> bool {
+    pub fn majority_can_sync(&self, core: &Core, env: &Network) -> bool {
         self.majority_is_not(env.health.has_hung_log(), |mate| mate.has_hung_log, core, env)
     }
 
@@ -169,7 +171,7 @@ impl GroupPeers {
         am_full: bool,
         says_full: fn(&ReplicaHeartbeat) -> bool,
         core: &Core,
-        env: &Env,
+        env: &Network,
     ) -> bool {
         let is_full =
             |voter| if voter == env.me { Some(am_full) } else { self.live(voter, env).map(says_full) };
@@ -187,7 +189,7 @@ impl GroupPeers {
     }
 
     /// Whether some mate is in touch, follows the log and has met no damaged page, and so can be expected to repair any leaf.
-    pub fn has_sound_copy(&self, core: &Core, env: &Env) -> bool {
+    pub fn has_sound_copy(&self, core: &Core, env: &Network) -> bool {
         core.consensus.membership().members().any(|member| {
             self.live(member, env).is_some_and(|mate| !mate.has_damaged_pages && !mate.shows_fork(core))
                 && !core.consensus.needs_snapshot(member)
@@ -207,20 +209,20 @@ impl GroupPeers {
     }
 
     /// Whether a majority, without this replica, is in touch and keeping up.
-    pub fn majority_is_well(&self, core: &Core, env: &Env) -> bool {
+    pub fn majority_is_well(&self, core: &Core, env: &Network) -> bool {
         core.consensus
             .membership()
             .has_majority(|voter| self.live(voter, env).is_some_and(ReplicaHeartbeat::keeps_up))
     }
 
     /// Whether a majority, without this replica, can commit entries.
-    pub fn majority_can_commit(&self, core: &Core, env: &Env) -> bool {
+    pub fn majority_can_commit(&self, core: &Core, env: &Network) -> bool {
         let can_commit = |mate: &ReplicaHeartbeat| mate.ability == RejoinPhase::Proven && mate.keeps_up();
         core.consensus.membership().has_majority(|voter| self.live(voter, env).is_some_and(can_commit))
     }
 
     /// Everyone who is in the group by its log or by the roster, or who believes that it is.
-    pub fn all(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+    pub fn all(&self, core: &Core, env: &Context) -> Vec<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();
         let mut all: Vec<_> = core
             .consensus
@@ -236,7 +238,7 @@ impl GroupPeers {
     }
 
     /// Returns the time of day that a member last reported, if it is in touch.
-    fn clock_of(&self, member: MachineId, env: &Env) -> Option<TimeOfDay> {
+    fn clock_of(&self, member: MachineId, env: &Network) -> Option<TimeOfDay> {
         if member == env.me { Some(env.time_of_day) } else { Some(self.live(member, env)?.time_of_day) }
     }
 
@@ -250,7 +252,7 @@ impl GroupPeers {
     /// Returns the time before which the group's records have expired, by the slowest clock of the voters in touch.
     /// That clock, and those of a majority, must agree with the time that has elapsed. A delayed pulse only makes
     /// the result earlier.
-    pub fn horizon(&self, retention: &Retention, core: &Core, env: &Env) -> Result<TimeOfDay, NoHorizon> {
+    pub fn horizon(&self, retention: &Retention, core: &Core, env: &Network) -> Result<TimeOfDay, NoHorizon> {
         let (membership, elapsed) = (core.consensus.membership(), env.clock.read(env.now));
         let reading = |voter| self.clock_of(voter, env);
         if !membership.has_majority(|voter| reading(voter).is_some()) {
@@ -264,7 +266,7 @@ impl GroupPeers {
     }
 
     /// No member will ever need the log up to here.
-    pub fn committed_by_all(&self, core: &Core, env: &Env) -> Index {
+    pub fn committed_by_all(&self, core: &Core, env: &Context) -> Index {
         let others = core.consensus.membership().members().filter(|&member| member != env.me);
         let committed =
             |member| self.standings.get(&member).map_or(Index(0), |(standing, _)| standing.committed);
@@ -287,7 +289,7 @@ impl GroupPeers {
     }
 
     /// Whether a leader has settled on a membership without this replica, no older than any that it knows.
-    pub fn dismiss(&self, core: &Core, env: &Env) -> bool {
+    pub fn dismiss(&self, core: &Core, env: &Network) -> bool {
         let known = core.consensus.membership().generation;
         let mut live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
         live.any(|standing| standing.dismisses_you && standing.generation >= known)

@@ -10,7 +10,7 @@ use crate::base::condition::Condition;
 use crate::base::planted::planted;
 use crate::cluster::lateness::CALM_SLACK;
 use crate::consensus::NEAR;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat};
 use crate::replica::Core;
 use crate::{MachineId, Moment, Time};
@@ -40,12 +40,12 @@ impl LeaderTransfer {
     }
 
     /// Whether the followers' pulses have had time to show the election.
-    pub fn has_settled(&self, env: &Env) -> bool {
+    pub fn has_settled(&self, env: &Network) -> bool {
         env.now - self.elected_at >= env.peers.silence()
     }
 
     /// `planned` is the member to which the planner has just sent the lead.
-    pub fn tick(&mut self, planned: Option<MachineId>, core: &mut Core, env: &mut Env) {
+    pub fn tick(&mut self, planned: Option<MachineId>, core: &mut Core, env: &mut Network) {
         let is_deserted = self.has_settled(env) && !core.hears_majority(RejoinPhase::CatchingUp, env);
         if is_deserted || env.roster.has_removed_group(core.state.group()) {
             return core.consensus.follow(core.consensus.term(), None);
@@ -72,7 +72,7 @@ impl LeaderTransfer {
         &mut self,
         planned: Option<MachineId>,
         core: &Core,
-        env: &mut Env,
+        env: &mut Network,
     ) -> Option<MachineId> {
         let home = self.home_due(core, env);
         if env.now < self.retry_at && !env.health.stopping {
@@ -84,7 +84,7 @@ impl LeaderTransfer {
     }
 
     /// Returns the first member that the roster lists before this machine, once it has been ready for a while.
-    fn home_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
+    fn home_due(&mut self, core: &Core, env: &Network) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();
         let mut ahead = listed.take_while(|&member| member != env.me);
         let is_busy =
@@ -100,7 +100,7 @@ impl LeaderTransfer {
 /// A leader that is merely slow stays unless the rest of the group is prompt. With a slow disk in every majority, the
 /// writes would be no quicker under another leader, and reads would stop for the several syncs that an election takes.
 /// But a voter that is only far away does not keep a slow disk in the lead.
-fn escape(core: &Core, env: &Env) -> Option<MachineId> {
+fn escape(core: &Core, env: &Network) -> Option<MachineId> {
     let listed = env.roster.members_of(core.state.group());
     let own = match env.health.condition(env.now) {
         // The roster has replaced it, so it has no future in this group.
@@ -122,7 +122,7 @@ fn escape(core: &Core, env: &Env) -> Option<MachineId> {
 }
 
 /// Returns the standing of another member that could be elected after one more round of appends.
-fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a ReplicaHeartbeat> {
+fn candidate<'a>(member: MachineId, core: &'a Core, env: &Network) -> Option<&'a ReplicaHeartbeat> {
     let consensus = &core.consensus;
     // Compared with the end of the log, every follower of a leader with a slow network would seem far behind.
     let is_near = consensus.is_near(member, consensus.committed());
@@ -133,7 +133,7 @@ fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a Rep
 }
 
 /// Whether `member` may be given the lead although this machine could keep it: it is fit, and clients would hardly notice.
-fn is_spare(member: MachineId, core: &Core, env: &Env) -> bool {
+fn is_spare(member: MachineId, core: &Core, env: &Network) -> bool {
     let is_ready = |standing: &ReplicaHeartbeat| standing.condition == Condition::Fit && standing.is_prompt;
     candidate(member, core, env).is_some_and(is_ready)
         // Between machines that wait for cores, a transfer is slow and only adds to the overload.
@@ -143,7 +143,7 @@ fn is_spare(member: MachineId, core: &Core, env: &Env) -> bool {
 }
 
 /// Whether an election, and the new leader's first entry, would find a majority that answers soon.
-fn is_majority_prompt(core: &Core, env: &Env) -> bool {
+fn is_majority_prompt(core: &Core, env: &Network) -> bool {
     core.consensus.membership().has_majority(|voter| match core.mates.live(voter, env) {
         _ if voter == env.me => env.health.is_prompt(env.now),
         standing => standing.is_some_and(|standing| standing.is_prompt),
@@ -151,7 +151,7 @@ fn is_majority_prompt(core: &Core, env: &Env) -> bool {
 }
 
 /// While all are up to date, pulses are the only heartbeat.
-fn any_follower_lags(core: &Core, env: &Env) -> bool {
+fn any_follower_lags(core: &Core, env: &Network) -> bool {
     let consensus = &core.consensus;
     consensus.membership().members().any(|member| {
         let behind = |mate: &ReplicaHeartbeat| mate.committed < consensus.committed();

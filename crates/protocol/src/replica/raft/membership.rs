@@ -10,14 +10,14 @@
 //! roster cannot take up a move that was called off.
 
 use crate::base::raft::{Membership, Payload};
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::heartbeat::RejoinPhase;
 use crate::replica::Core;
 use crate::roster::REPLICAS;
 use crate::{Index, MachineId, Moment};
 
 /// Whether every machine that the roster lists is a voter.
-pub fn is_whole(core: &Core, env: &Env) -> bool {
+pub fn is_whole(core: &Core, env: &Context) -> bool {
     let voters = &core.consensus.membership().voters;
     env.roster.members_of(core.state.group()).iter().all(|member| voters.contains(member))
 }
@@ -31,14 +31,14 @@ pub fn has_too_few_voters_to_write(core: &Core, env: &Env) -> bool {
 }
 
 /// The edition that the group has caught up with, if the roster is waiting to hear that.
-pub fn newly_settled(core: &Core, env: &Env) -> Option<u64> {
+pub fn newly_settled(core: &Core, env: &Context) -> Option<u64> {
     let (entry, present) = (env.roster.groups.get(&core.state.group())?, core.consensus.membership());
     let is_exact =
         present.is_closing && is_whole(core, env) && present.members().count() == entry.members.len();
     (is_exact && present.roster_edition >= entry.reseating.as_ref()?.edition).then_some(env.roster.edition)
 }
 
-pub fn follow_roster(core: &mut Core, env: &mut Env) {
+pub fn follow_roster(core: &mut Core, env: &mut Network) {
     let (listed, present) = (env.roster.members_of(core.state.group()), core.consensus.membership());
     if listed.is_empty()
         || env.roster.edition < present.roster_edition
@@ -54,7 +54,7 @@ pub fn follow_roster(core: &mut Core, env: &mut Env) {
     }
 }
 
-fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership> {
+fn next_step(listed: &[MachineId], core: &Core, env: &Network) -> Option<Membership> {
     let mut next = Membership { is_closing: false, ..core.consensus.membership().clone() };
     let is_proven =
         |member| core.mates.live(member, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven);

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::query::LeaderStatus;
 use crate::replica::Core;
 use crate::{Index, Time};
@@ -58,7 +58,7 @@ impl Stall {
     }
 
     /// Whether the replica has been waiting for a leader or a commit for this long.
-    pub fn has_waited(&self, span: Duration, env: &Env) -> bool {
+    pub fn has_waited(&self, span: Duration, env: &Network) -> bool {
         self.since.is_some_and(|since| env.running_time() - since >= span)
     }
 

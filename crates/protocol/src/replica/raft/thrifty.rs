@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use crate::base::planted::planted;
 use crate::base::raft::{Kind, RaftMessage};
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::replica::Round;
 use crate::replica::Core;
@@ -81,7 +81,7 @@ struct Exchange {
 }
 
 impl Exchange {
-    fn is_answered_by(&self, voter: MachineId, rounds: &ReadIndex, core: &Core, env: &Env) -> bool {
+    fn is_answered_by(&self, voter: MachineId, rounds: &ReadIndex, core: &Core, env: &Context) -> bool {
         self.round.is_none_or(|round| voter == env.me || rounds.has_confirmed(voter, round))
             && self.index.is_none_or(|index| core.consensus.matched(voter) >= index)
     }
@@ -102,7 +102,7 @@ impl Thrifty {
 
     /// Takes note of the answers that have come and of the exchange that this poll begins, and hedges if one is late.
     /// Call it before Raft's messages are sent.
-    pub fn poll(&mut self, rounds: &ReadIndex, core: &Core, env: &mut Env) {
+    pub fn poll(&mut self, rounds: &ReadIndex, core: &Core, env: &mut Network) {
         self.end_answered(rounds, core, env);
         if self.is_late(core, env) {
             self.hedge(env);
@@ -135,7 +135,7 @@ impl Thrifty {
 
     /// Asks the followers that are not spare to confirm a new round. Call it after Raft's messages are sent: a follower
     /// that has seen the entries first can piggyback its confirmation on their acknowledgment.
-    pub fn ask(&mut self, rounds: &mut ReadIndex, core: &Core, env: &mut Env) {
+    pub fn ask(&mut self, rounds: &mut ReadIndex, core: &Core, env: &mut Network) {
         if std::mem::take(&mut self.must_ask) {
             rounds.ask(&self.spares, core, env);
             if planted!(SpareFollowerConfirms) {
@@ -154,7 +154,7 @@ impl Thrifty {
         self.since_doubt = 0;
     }
 
-    fn end_answered(&mut self, rounds: &ReadIndex, core: &Core, env: &mut Env) {
+    fn end_answered(&mut self, rounds: &ReadIndex, core: &Core, env: &mut Network) {
         let membership = core.consensus.membership();
         while let Some(exchange) = self.pending.front()
             && membership.has_majority(|voter| exchange.is_answered_by(voter, rounds, core, env))
@@ -169,7 +169,7 @@ impl Thrifty {
         }
     }
 
-    fn begin(&mut self, round: Option<Round>, index: Option<Index>, core: &Core, env: &mut Env) {
+    fn begin(&mut self, round: Option<Round>, index: Option<Index>, core: &Core, env: &mut Network) {
         let is_overdue = |oldest: &Exchange| env.now - oldest.began_at >= self.patience();
         let is_race = self.since_doubt.is_multiple_of(RACE_EVERY)
             || self.since_doubt < RACES_AFTER_DOUBT
@@ -192,14 +192,14 @@ impl Thrifty {
     }
 
     /// Whether it is time to send to the followers that have been spared.
-    fn is_late(&self, core: &Core, env: &Env) -> bool {
+    fn is_late(&self, core: &Core, env: &Context) -> bool {
         // A successor must have the whole log before it can take over.
         let is_needed = core.consensus.is_handing_over() && !self.spares.is_empty();
         is_needed || env.now >= self.hedge_at()
     }
 
     /// Turns every pending exchange into a race.
-    fn hedge(&mut self, env: &mut Env) {
+    fn hedge(&mut self, env: &mut Network) {
         env.moments |= Moment::Hedged;
         self.spares.drain(..).for_each(|spare| env.peers.expedite(spare));
         self.pending.iter_mut().for_each(|exchange| exchange.spares.clear());
@@ -220,7 +220,7 @@ impl Thrifty {
 /// fallen behind is spared first: it catches up by large appends, which are not deferred, and every other message only
 /// keeps it behind. All the groups of a machine rank their followers alike, so
 /// that they share envelopes.
-fn choose_spares(core: &Core, env: &Env) -> Spares {
+fn choose_spares(core: &Core, env: &Network) -> Spares {
     let (membership, committed) = (core.consensus.membership(), core.consensus.committed());
     let is_proven = |&voter: &MachineId| {
         voter != env.me && core.mates.live(voter, env).is_some_and(|mate| mate.ability == RejoinPhase::Proven)

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::read_index::ReadIndex;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::message::replica::Round;
 use crate::replica::Replica;
@@ -25,7 +25,7 @@ impl Replica {
 
 impl EditionQuestions {
     #[inline]
-    pub fn poll(&mut self, rounds: &ReadIndex, state: &GroupState, env: &mut Env) {
+    pub fn poll(&mut self, rounds: &ReadIndex, state: &GroupState, env: &mut Network) {
         let Some(roster) = &state.ledger.roster else { return };
         self.0.retain(|&to, &mut (number, round)| {
             let is_confirmed = rounds.has_ended(round);

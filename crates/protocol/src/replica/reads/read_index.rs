@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::read_queue::ReadQueue;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::query::Query;
 use crate::message::replica::{ReplicaMessage, Round};
 use crate::replica::Core;
@@ -67,7 +67,7 @@ impl ReadIndex {
     }
 
     /// Asks all followers but the `spares` about the latest round, which also settles those before it.
-    pub fn ask(&self, spares: &[MachineId], core: &Core, env: &mut Env) {
+    pub fn ask(&self, spares: &[MachineId], core: &Core, env: &mut Network) {
         let Some((latest, _)) = self.queue.rounds().next_back() else { return };
         for &voter in &core.consensus.membership().voters {
             if voter != env.me && !spares.contains(&voter) && !env.peers.is_closed(voter) {

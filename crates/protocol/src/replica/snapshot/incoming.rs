@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use super::receiver::is_overtaken;
-use super::{SnapshotHeader, SnapshotItem};
+use super::{SnapshotHeader, SnapshotItem, pay_for};
 use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::Position;
-use crate::env::Env;
+use crate::env::{Env, Network};
 use crate::message::leaves::{Part, Request, SnapshotMessage, WantedPart};
 use crate::message::replica::ReplicaMessage;
 use crate::replica::Core;
@@ -46,7 +46,7 @@ pub enum End {
 }
 
 impl Incoming {
-    pub fn new(source: MachineId, part: Part, since: Index, core: &Core, env: &mut Env) -> Incoming {
+    pub fn new(source: MachineId, part: Part, since: Index, core: &Core, env: &mut Network) -> Incoming {
         Incoming {
             source,
             part,
@@ -68,10 +68,10 @@ impl Incoming {
     }
 
     /// Queues a piece, and pays the machine's throttle. Returns how many bytes were new.
-    pub fn accept(&mut self, piece: Piece, env: &mut Env) -> u64 {
+    pub fn accept(&mut self, piece: Piece, env: &mut Network) -> u64 {
         let before = self.receiver.received_bytes();
         for piece in self.receiver.accept(piece, env.now) {
-            self.receiver.pause_until(env.load.throttle.spend(env.now, piece.len()));
+            self.receiver.pause_until(pay_for(&piece, matches!(self.part, Part::Snapshot), env));
             if !piece.is_last {
                 env.moments |= Moment::ChunkReceived;
             }
@@ -138,7 +138,7 @@ impl Incoming {
                 self.pass_over(span, &mut core.state.staged);
             }
         }
-        env.wake_at(env.now);
+        env.net.wake_at(env.now);
         Continue(())
     }
 
@@ -215,7 +215,7 @@ impl Incoming {
         Continue(())
     }
 
-    fn stage_whole(&self, node: Node, staged: &mut Staged, env: &mut Env) {
+    fn stage_whole(&self, node: Node, staged: &mut Staged, env: &mut Network) {
         staged.progress_mut().count(node.bytes());
         staged.put_node(node);
         if self.descends() {

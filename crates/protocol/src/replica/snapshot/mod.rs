@@ -22,10 +22,23 @@ use serde::{Deserialize, Serialize};
 
 pub use self::receiver::Intake;
 pub use self::sender::Snapshots;
-use crate::Term;
 use crate::base::identity::history::{History, Prefix};
 use crate::base::raft::{Membership, Position};
+use crate::env::Network;
 use crate::state::{EncodedSegment, GroupMeta, NodeImage, Sessions, Size};
+use crate::transfer::Piece;
+use crate::{Term, Time};
+
+/// Pays the machine's throttle for a piece that was sent or received, and returns when its stream may go on.
+///
+/// A replica goes on with a large snapshot only if its passes have stopped shrinking, so that one no longer gives way to clients.
+fn pay_for(piece: &Piece, is_of_snapshot: bool, env: &mut Network) -> Time {
+    if is_of_snapshot && piece.offset > env.limits.copy_batch_bytes as u64 {
+        env.load.throttle.spend_urgently(env.cx.now, piece.len())
+    } else {
+        env.load.throttle.spend(env.cx.now, piece.len())
+    }
+}
 
 /// The items of a stream. The group has no node between two that follow each other.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use super::incoming::{End, Incoming};
 use crate::base::planted::planted;
 use crate::checkpoint::Checkpoints;
 use crate::consensus::Consensus;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
 use crate::ops::identity::recover;
@@ -44,7 +44,7 @@ pub struct Fetch {
 
 impl Intake {
     /// Goes on from where the last process left off.
-    pub fn resume(staged: &Staged, env: &mut Env) -> Intake {
+    pub fn resume(staged: &Staged, env: &mut Network) -> Intake {
         match staged.phase() {
             Phase::Unused | Phase::Dropping => Intake::Idle,
             Phase::Copying(_) => {
@@ -123,7 +123,7 @@ impl Intake {
 
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
-    pub fn salvage(&mut self, core: &mut Core, env: &Env) {
+    pub fn salvage(&mut self, core: &mut Core, env: &Context) {
         let GroupState { staged, nodes, ledger, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
         *self = Intake::Idle;
@@ -139,7 +139,7 @@ impl Intake {
     }
 
     /// Drops the streams that have stalled, or whose source has another role now.
-    pub fn tick(&mut self, core: &mut Core, env: &Env) {
+    pub fn tick(&mut self, core: &mut Core, env: &Network) {
         let Intake::Fetching(fetch) = self else { return };
         let (leader, had) = (core.consensus.leader(), fetch.streams.len());
         fetch.streams.retain(|stream| {
@@ -191,7 +191,7 @@ impl Intake {
     /// Installs a part of a complete copy, or removes a part of an abandoned one, if the checkpoints keep up.
     pub fn step(&mut self, state: &mut GroupState, checkpoints: &Checkpoints, env: &mut Env) {
         let GroupState { staged, nodes, .. } = state;
-        if staged.is_clear() || staged.progress().is_some() || checkpoints.is_full(env) {
+        if staged.is_clear() || staged.progress().is_some() || checkpoints.is_full(&env.storage) {
             return;
         }
         if let Intake::Installing { next_step_at, .. } = *self
@@ -203,10 +203,11 @@ impl Intake {
         if let Intake::Installing { next_step_at, .. } = self
             && staged.is_installing()
         {
-            *next_step_at = env.load.throttle.spend(env.now, env.limits.nodes_a_step * INSTALL_WEIGHT_BYTES);
+            *next_step_at =
+                env.net.load.throttle.spend(env.now, env.limits.nodes_a_step * INSTALL_WEIGHT_BYTES);
             env.moments |= Moment::PartlyInstalled;
         }
-        env.wake_at(env.now);
+        env.net.wake_at(env.now);
     }
 
     pub fn handle_checkpoint_taken(&mut self, state: &mut GroupState) {
@@ -229,12 +230,12 @@ impl Intake {
 }
 
 impl Fetch {
-    fn has_room(&self, env: &Env) -> bool {
+    fn has_room(&self, env: &Network) -> bool {
         !env.health.disk_full || self.allowance_bytes > 0
     }
 
     /// Opens the streams that are missing. Every pass begins as a snapshot, in the hope that it is the last.
-    fn choose_sources(&mut self, core: &Core, env: &mut Env) {
+    fn choose_sources(&mut self, core: &Core, env: &mut Network) {
         let staged = &core.state.staged;
         let Some(progress) = staged.progress().filter(|_| !self.is_resting) else {
             return;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, Level, Records};
 
-use super::{SnapshotHeader, SnapshotItem};
+use super::{SnapshotHeader, SnapshotItem, pay_for};
+use crate::base::overload::throttle::{LONGEST_PAUSE, Throttle};
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Env, Network, Storage};
 use crate::message::leaves::{Part, Request, SnapshotMessage, WantedPart};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
@@ -37,7 +38,7 @@ struct Outgoing {
     as_of: Index,
     writer: Writer,
     rest: Rest,
-    /// The machine's throttle allows the next window at this time.
+    /// The next window is due at this time. A stream of live nodes may go sooner.
     send_at: Time,
 }
 
@@ -91,7 +92,7 @@ impl Snapshots {
     }
 
     /// Drops the streams that nobody pulls. A leader also tells each member that needs a snapshot.
-    pub fn tick(&mut self, core: &Core, env: &mut Env) {
+    pub fn tick(&mut self, core: &Core, env: &mut Network) {
         let consensus = &core.consensus;
         // One that is finished stays, which gives its member the time to save it and fetch the log that followed.
         self.outgoing.retain(|&member, Outgoing { writer: Writer { sender, .. }, as_of, .. }| {
@@ -138,12 +139,15 @@ impl Snapshots {
                 // The replica will time out, and ask again.
                 return false;
             }
-            if env.now < stream.send_at {
-                env.wake_at(stream.send_at);
+            let send_at = stream.next_turn(&env.load.throttle, env.now);
+            if env.now < send_at {
+                env.wake_at(send_at);
                 return true;
             }
             for piece in stream.writer.sender.poll_pieces(env.now) {
-                stream.send_at = env.load.throttle.spend(env.now, piece.len());
+                let paid_at = pay_for(&piece, stream.is_snapshot(), env);
+                stream.send_at =
+                    if stream.is_snapshot() { paid_at } else { paid_at.max(env.now + LONGEST_PAUSE) };
                 core.send(
                     member,
                     ReplicaMessage::Snapshot(SnapshotMessage::Piece(stream.request, piece)),
@@ -162,7 +166,7 @@ impl Outgoing {
         part: Part,
         pull: Pull,
         core: &mut Core,
-        env: &mut Env,
+        env: &mut Network,
     ) -> Outgoing {
         let (as_of, history) = (core.consensus.applied(), core.consensus.history().clone());
         let mut sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
@@ -194,6 +198,12 @@ impl Outgoing {
         matches!(self.rest, Rest::Snapshot { .. })
     }
 
+    /// Returns when the next window may go. Snapshots queue for the throttle. Live nodes go whenever it is free, and so those of
+    /// the first group that is polled go first. Groups then end one after another, and each that has ended relieves this machine.
+    fn next_turn(&self, throttle: &Throttle, now: Time) -> Time {
+        if self.is_snapshot() { self.send_at } else { self.send_at.min(throttle.free_at(now)) }
+    }
+
     /// Writes the next items, and closes the stream after the last.
     fn write(&mut self, core: &Core, env: &mut Env) -> ControlFlow<Pause> {
         let (writer, nodes) = (&mut self.writer, &core.state.nodes);
@@ -222,13 +232,13 @@ impl Outgoing {
                 if named.replace(applied.index) != Some(applied.index) {
                     writer.sender.push(&SnapshotItem::At(applied.term, core.consensus.applied_prefix()));
                 }
-                if writer.write_live(span, *descends, nodes, env)? {
+                if writer.write_live(span, *descends, nodes, &mut env.storage)? {
                     writer.sender.close();
                 }
             }
         }
         if writer.sender.has_room() {
-            env.wake_at(env.now);
+            env.net.wake_at(env.now);
         }
         Continue(())
     }
@@ -238,7 +248,7 @@ impl Writer {
     /// Writes the next nodes of a view, and says whether those were the last.
     fn write_view(&mut self, view: &mut View, nodes: &Nodes, env: &mut Env) -> ControlFlow<Pause, bool> {
         let progress = view.advance(nodes, NODES_PER_POLL, |node, source| {
-            let written = self.write_node(node, env);
+            let written = self.write_node(node, &mut env.storage);
             match (&written, source) {
                 (Break(Pause::Unread(Unread::Damaged(_))), Source::Copy) => {
                     return Break(Pause::Unrecoverable);
@@ -249,7 +259,9 @@ impl Writer {
             written
         });
         if let Break(Pause::Unread(_)) = progress {
-            view.look_ahead(nodes, NODES_PER_POLL / 2, |coming| self.read_ahead(coming.iter().copied(), env));
+            view.look_ahead(nodes, NODES_PER_POLL / 2, |coming| {
+                self.read_ahead(coming.iter().copied(), &mut env.storage)
+            });
         }
         self.end_run();
         progress
@@ -261,15 +273,15 @@ impl Writer {
         span: &mut Span,
         descends: bool,
         nodes: &Nodes,
-        env: &mut Env,
+        storage: &mut Storage,
     ) -> ControlFlow<Pause, bool> {
         let mut within = nodes.within(span);
         let mut coming = std::iter::from_fn(|| if descends { within.next_back() } else { within.next() });
         let progress = (0..NODES_PER_POLL).try_for_each(|_| {
             let Some(node) = coming.next() else { return Break(None) };
-            let written = self.write_node(node, env);
+            let written = self.write_node(node, storage);
             match written {
-                Break(Pause::Unread(_)) => self.read_ahead(coming.by_ref(), env),
+                Break(Pause::Unread(_)) => self.read_ahead(coming.by_ref(), storage),
                 Break(_) => {}
                 Continue(()) if descends => span.end = node.key(),
                 Continue(()) => span.start = node.span().end,
@@ -283,7 +295,7 @@ impl Writer {
         }
     }
 
-    fn write_node(&mut self, node: &Node, env: &mut Env) -> ControlFlow<Pause> {
+    fn write_node(&mut self, node: &Node, storage: &mut Storage) -> ControlFlow<Pause> {
         if !self.sender.has_room() {
             return Break(Pause::StreamIsFull);
         }
@@ -291,7 +303,7 @@ impl Writer {
         match &mut self.run {
             _ if node.changed_at > self.since => {
                 self.end_run();
-                match self.item_for(node, env) {
+                match self.item_for(node, storage) {
                     Ok(item) => self.sender.push(&item),
                     Err(unread) => return Break(Pause::Unread(unread)),
                 }
@@ -306,8 +318,8 @@ impl Writer {
         Continue(())
     }
 
-    fn item_for(&self, node: &Node, env: &mut Env) -> Result<SnapshotItem, Unread> {
-        let (pages, cache) = (&mut env.storage.pages, &mut env.storage.cache);
+    fn item_for(&self, node: &Node, storage: &mut Storage) -> Result<SnapshotItem, Unread> {
+        let (pages, cache) = (&mut storage.pages, &mut storage.cache);
         let with_late = |changes: Records| node.clone().map_leaf(|_| changes.into());
         if node.ext.past.has_layers() {
             node.image_with_past(pages).map(SnapshotItem::Changed)
@@ -333,9 +345,9 @@ impl Writer {
         }
     }
 
-    fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, env: &mut Env) {
+    fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, storage: &mut Storage) {
         let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
-        let (pages, mut bytes) = (&mut env.storage.pages, 0);
+        let (pages, mut bytes) = (&mut storage.pages, 0);
         for (node, leaf) in changed.take(READ_AHEAD.0).filter_map(|node| Some((node, node.leaf()?))) {
             if node.ext.past.has_layers() && bytes < READ_AHEAD.1 {
                 _ = pages.request_in_background(node.pages_with_past());

@@ -10,7 +10,7 @@ use rightlink_wire::Stamp;
 
 use super::send;
 use super::surveyor::LONGEST_LIFE;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::message::routing::{Holdings, SurveyMessage, Way};
 use crate::state::GroupState;
@@ -28,7 +28,7 @@ struct Call {
 }
 
 impl Canvass {
-    pub fn handle_call(&mut self, began: Stamp, way: Way, env: &mut Env) {
+    pub fn handle_call(&mut self, began: Stamp, way: Way, env: &mut Network) {
         let surveyor = way.first().copied().unwrap_or(env.me);
         if self.0.get(&surveyor).is_some_and(|call| call.began >= began) {
             return;
@@ -42,7 +42,7 @@ impl Canvass {
     }
 
     /// A group that was electing when the call came reports as soon as it has a leader.
-    pub fn report(&mut self, led: &[&GroupState], env: &mut Env) {
+    pub fn report(&mut self, led: &[&GroupState], env: &mut Network) {
         self.0.retain(|_, call| env.now < call.until);
         for call in self.0.values_mut() {
             for state in led.iter().filter(|state| call.reported.insert(state.group())) {

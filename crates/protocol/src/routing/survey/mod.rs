@@ -15,6 +15,7 @@
 
 mod canvass;
 mod findings;
+mod holders;
 pub(crate) mod report;
 mod surveyor;
 
@@ -25,8 +26,9 @@ use rightlink_tree::{Fact, Point, Version};
 use self::canvass::Canvass;
 use self::findings::{Findings, Inquiries};
 use self::surveyor::Surveyor;
+use super::Copies;
 use crate::MachineId;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::message::query::{OwnedPoint, SearchId};
 use crate::message::routing::{Finding, Holdings, SurveyMessage, Topic, Way};
@@ -65,7 +67,7 @@ impl Survey {
         topic: Topic,
         point: Point<'_>,
         search: SearchId,
-        env: &mut Env,
+        env: &mut Network,
     ) -> Option<Finding> {
         let finding = self.findings.recall(topic, point, env.now).map(|(finding, _)| finding.clone());
         let lost_at = env.now + INQUIRE_AGAIN + env.peers.lenience();
@@ -81,9 +83,16 @@ impl Survey {
     }
 
     /// `led` are the groups that this machine can speak for.
-    pub fn handle(&mut self, from: MachineId, message: SurveyMessage, led: &[&GroupState], env: &mut Env) {
+    pub fn handle(
+        &mut self,
+        from: MachineId,
+        message: SurveyMessage,
+        led: &[&GroupState],
+        copies: &Copies,
+        env: &mut Network,
+    ) {
         match message {
-            SurveyMessage::Inquiry(topic, aim, way) => self.handle_inquiry(topic, aim, way, env),
+            SurveyMessage::Inquiry(topic, aim, way) => self.handle_inquiry(topic, aim, way, copies, env),
             SurveyMessage::Finding(finding, life, way) => {
                 self.findings.keep((*finding).clone(), env.now + life.max(SHORTEST_LIFE));
                 self.pass_back(*finding, life, way, env);
@@ -104,35 +113,42 @@ impl Survey {
         }
     }
 
-    fn handle_inquiry(&mut self, topic: Topic, aim: OwnedPoint, mut way: Way, env: &mut Env) {
+    fn handle_inquiry(
+        &mut self,
+        topic: Topic,
+        aim: OwnedPoint,
+        mut way: Way,
+        copies: &Copies,
+        env: &mut Network,
+    ) {
         if let Some((finding, until)) = self.findings.recall(topic, aim.point(), env.now).cloned() {
             return self.pass_back(finding, until - env.now, way, env);
         }
         if let Some(elder) = env.choose_elder() {
             way.push(env.me);
             send(elder, SurveyMessage::Inquiry(topic, aim, way), env);
-        } else if let Some(finding) = self.surveyor.find(topic, aim.point(), env) {
+        } else if let Some(finding) = self.surveyor.find(topic, aim.point(), copies, env) {
             // Most reports come in while a survey is young.
             let life = self.surveyor.age(env.now).min(LONGEST_LIFE);
             send(env.me, SurveyMessage::Finding(Box::new(finding), life, way), env);
         }
     }
 
-    fn pass_back(&mut self, finding: Finding, life: Duration, mut way: Way, env: &mut Env) {
+    fn pass_back(&mut self, finding: Finding, life: Duration, mut way: Way, env: &mut Network) {
         match way.pop() {
             Some(next) => send(next, SurveyMessage::Finding(Box::new(finding), life, way), env),
             None => self.inquiries.handle_finding(&finding),
         }
     }
 
-    pub fn tick(&mut self, led: &[&GroupState], env: &mut Env) {
+    pub fn tick(&mut self, led: &[&GroupState], copies: &Copies, env: &mut Network) {
         self.findings.expire(env.now);
         self.inquiries.expire(env.now);
         self.canvass.report(led, env);
-        self.surveyor.tick(env);
+        self.surveyor.tick(copies, env);
     }
 }
 
-fn send(to: MachineId, message: SurveyMessage, env: &mut Env) {
+fn send(to: MachineId, message: SurveyMessage, env: &mut Network) {
     env.send(to, Message::Survey(message));
 }

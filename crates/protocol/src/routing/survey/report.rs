@@ -3,7 +3,7 @@
 use rightlink_tree::{Key, Level};
 
 use crate::base::codec;
-use crate::env::Env;
+use crate::env::Context;
 use crate::message::routing::Holdings;
 use crate::state::{GroupState, NodeKey, Tally};
 
@@ -12,7 +12,7 @@ const PAGE_BYTES: usize = 32 << 10;
 
 impl Holdings {
     /// Returns the page that begins at `from`. It has at least one extent, and ends when it is full or fills half a frame.
-    pub fn of(state: &GroupState, from: Option<NodeKey>, env: &Env) -> Holdings {
+    pub fn of(state: &GroupState, from: Option<NodeKey>, env: &Context) -> Holdings {
         let mut rest = state.nodes.extents_from(from.clone().unwrap_or((Level::LEAF, Key::first())));
         let (mut extents, mut bytes) = (Vec::new(), 0);
         while bytes < PAGE_BYTES.min(env.limits.frame_bytes / 2)

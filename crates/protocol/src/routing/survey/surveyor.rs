@@ -7,16 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fact, Fences, GroupId, Level, Point, RunMap, Version};
+use rightlink_tree::{GroupId, Point};
 
+use super::holders::Holders;
 use super::report::combine_tallies;
 use super::send;
 use crate::base::ids::HandoffNumber;
 use crate::cluster::leader_cache::Target;
-use crate::env::Env;
+use crate::env::Network;
 use crate::message::Message;
 use crate::message::routing::{Finding, Holdings, SurveyMessage, Topic, Way};
 use crate::roster::{Roster, is_roster_group};
+use crate::routing::Copies;
 use crate::state::{NodeKey, Tally};
 use crate::{Moment, Time};
 
@@ -33,24 +35,13 @@ const FEW: usize = 32;
 /// They are then reminded so many at a time, and given this long to elect.
 const REMINDERS: usize = 4;
 const TIME_TO_ELECT: Duration = Duration::from_secs(2);
-/// A page of a report is merged in parts, so that it is never in memory twice.
-const EXTENTS_A_MERGE: usize = 256;
-/// Stands for nobody, since it holds no part of the tree.
-const NOBODY: GroupId = GroupId(0);
 
 #[derive(Default)]
 pub struct Surveyor {
     /// The dead groups that the survey takes into account, or that the next one will.
     causes: BTreeSet<Option<GroupId>>,
     has_new_cause: bool,
-    /// Of this survey and the earlier ones. Each page of a report counts as a move in the versions here, so the latest
-    /// wins. They are packed as a machine's copies are, since there are about as many.
-    holders: BTreeMap<Level, RunMap>,
-    latest: Version,
-    /// For each group, the versions of the first page of its latest report, and of its latest whole one. What it reported
-    /// before that, and has not reported again, it no longer holds.
-    begun_at: BTreeMap<GroupId, Version>,
-    valid_from: BTreeMap<GroupId, Version>,
+    holders: Holders,
     /// For each receiver and giver, the handoffs that the giver has reported, and that the receiver has.
     given: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
     taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
@@ -68,21 +59,28 @@ pub struct Surveyor {
 }
 
 impl Surveyor {
-    pub fn find(&mut self, topic: Topic, point: Point<'_>, env: &mut Env) -> Option<Finding> {
+    pub fn find(
+        &mut self,
+        topic: Topic,
+        point: Point<'_>,
+        copies: &Copies,
+        env: &mut Network,
+    ) -> Option<Finding> {
         self.has_new_cause |= self.causes.insert(topic.cause);
         let age = self.age(env.now);
         if self.has_new_cause && age >= self.shortest_life {
             self.shortest_life = (self.shortest_life * 2).clamp(SHORTEST_LIFE, FIRST_LIFE);
             (self.life, self.troubled_at) = (FIRST_LIFE, env.now);
-            self.begin(env);
+            self.begin(copies, env);
         } else if age >= self.life {
             (self.life, self.shortest_life) = ((self.life * 2).min(LONGEST_LIFE), Duration::ZERO);
-            self.begin(env);
+            self.begin(copies, env);
         }
-        let Fact { fences, group, version, .. } = self.holders_on(topic.level).covering(point)?;
-        let is_valid = self.valid_from.get(&group).is_none_or(|&from| version >= from);
-        let holder = (group != NOBODY && is_valid).then_some(group);
-        if holder.is_some() && holder == topic.disowner && !env.roster.has_removed_group(group) {
+        let (fences, holder) = self.holders.find(topic.level, point, topic.disowner)?;
+        if let Some(group) = holder
+            && holder == topic.disowner
+            && !env.roster.has_removed_group(group)
+        {
             // Its next report counts the handoffs that it has made since, and so has their receivers asked again too.
             self.awaited.insert(group);
         }
@@ -99,15 +97,8 @@ impl Surveyor {
         now - self.began_at
     }
 
-    fn holders_on(&mut self, level: Level) -> &mut RunMap {
-        self.holders.entry(level).or_insert_with(|| {
-            let mut runs = RunMap::new(level);
-            runs.merge(&Fact { level, fences: Fences::all(), version: Version(1), group: NOBODY });
-            runs
-        })
-    }
-
-    fn begin(&mut self, env: &mut Env) {
+    fn begin(&mut self, copies: &Copies, env: &mut Network) {
+        self.holders.begin_survey(copies);
         env.counters.surveys += 1;
         // Those that were silent through the last survey died before this one, and need none of their own.
         let silent: Vec<_> = self.silent().map(Some).collect();
@@ -132,7 +123,7 @@ impl Surveyor {
         self.awaited.len() <= FEW
     }
 
-    fn expects_more(&self, env: &mut Env) -> bool {
+    fn expects_more(&self, env: &mut Network) -> bool {
         if self.awaits_few() {
             let mut awaited = self.awaited.iter();
             awaited.any(|&group| !env.roster.has_removed_group(group) && env.leader_of(group) != Target::Down)
@@ -142,7 +133,7 @@ impl Surveyor {
         }
     }
 
-    fn absentee(&self, env: &mut Env) -> Option<GroupId> {
+    fn absentee(&self, env: &mut Network) -> Option<GroupId> {
         if self.awaits_few() {
             self.awaited.iter().copied().find(|&group| env.leader_of(group) == Target::Down)
         } else {
@@ -151,7 +142,7 @@ impl Surveyor {
     }
 
     /// Takes in a page of a report if it is the one that is awaited, and asks for the next.
-    pub fn handle_report(&mut self, group: GroupId, holdings: Holdings, env: &mut Env) {
+    pub fn handle_report(&mut self, group: GroupId, holdings: Holdings, env: &mut Network) {
         if !self.awaited.contains(&group) || holdings.from != self.next_page(group) {
             return;
         }
@@ -160,10 +151,7 @@ impl Surveyor {
         }
         // If it dies again, that is a new cause.
         self.causes.remove(&Some(group));
-        let version = self.note_extents(group, &holdings.extents);
-        if holdings.from.is_none() {
-            self.begun_at.insert(group, version);
-        }
+        self.holders.handle_page(group, holdings.extents, holdings.from.is_none());
         let tally = match self.partial.remove(&group) {
             Some((_, earlier)) => combine_tallies(earlier, holdings.tally),
             None => holdings.tally,
@@ -174,22 +162,9 @@ impl Surveyor {
             send(holdings.leader, self.reminder(group), env);
         } else {
             self.awaited.remove(&group);
-            self.valid_from.extend(self.begun_at.remove_entry(&group));
+            self.holders.end_report(group);
             self.reconcile(group, tally, &env.roster);
         }
-    }
-
-    /// Takes `group` for the holder of `extents`, at a version above all earlier ones, which it returns.
-    fn note_extents(&mut self, group: GroupId, extents: &[(Level, Fences)]) -> Version {
-        self.latest = self.latest.after_move().next();
-        let version = self.latest;
-        let by_level = extents.chunk_by(|(left, _), (right, _)| left == right);
-        for extents in by_level.flat_map(|extents| extents.chunks(EXTENTS_A_MERGE)) {
-            let fact = |(level, fences): (Level, Fences)| Fact { level, fences, version, group };
-            let facts: Vec<Fact> = extents.iter().cloned().map(fact).collect();
-            self.holders_on(facts[0].level).merge_all(&facts);
-        }
-        version
     }
 
     fn next_page(&self, group: GroupId) -> Option<NodeKey> {
@@ -225,13 +200,13 @@ impl Surveyor {
         self.taken.get(&receiver).and_then(|taken| taken.get(&giver)) >= Some(&number)
     }
 
-    pub fn tick(&mut self, env: &mut Env) {
+    pub fn tick(&mut self, copies: &Copies, env: &mut Network) {
         let quiet_for = env.now - self.stirred_at;
         if self.age(env.now) >= self.life + FIRST_LIFE {
             *self = Surveyor::default();
         } else if self.awaited.iter().any(|&group| env.roster.has_removed_group(group)) {
             // It will never say to whom it gave its nodes.
-            self.begin(env);
+            self.begin(copies, env);
         } else if self.awaits_few() {
             if quiet_for >= REMIND_EVERY {
                 self.remind_leaders(env);
@@ -243,7 +218,7 @@ impl Surveyor {
         }
     }
 
-    fn remind_leaders(&mut self, env: &mut Env) {
+    fn remind_leaders(&mut self, env: &mut Network) {
         self.stirred_at = env.now;
         for &group in &self.awaited {
             env.send_to_leader(group, Message::WhoLeads(group));
@@ -252,7 +227,7 @@ impl Surveyor {
     }
 
     /// Goes round the silent groups, for the rare machine that no call can reach.
-    fn remind_members(&mut self, env: &mut Env) {
+    fn remind_members(&mut self, env: &mut Network) {
         self.stirred_at = env.now;
         let onward = self.silent().skip_while(|&group| Some(group) <= self.last_reminded);
         let next: Vec<GroupId> = onward.take(REMINDERS).collect();
@@ -263,33 +238,5 @@ impl Surveyor {
                 send(member, self.reminder(group), env);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_range_takes_a_few_bytes_and_belongs_to_whoever_reported_it_last() {
-        const RANGES: u64 = 20_000;
-        let key = |n: u64| [&(n as u32 / 2).to_be_bytes()[..], &(n * 1_000_003).to_be_bytes()].concat();
-        let extent = |n| (Level::LEAF, Fences::new(&key(n), Some(&key(n + 1))));
-        let mut surveyor = Surveyor::default();
-        // No group reports every fifth range.
-        for group in 1..5 {
-            let extents: Vec<_> = (u64::from(group)..RANGES).step_by(5).map(extent).collect();
-            surveyor.note_extents(GroupId(group), &extents);
-        }
-        let latest = surveyor.note_extents(GroupId(1), &[extent(4)]);
-
-        let holders = surveyor.holders_on(Level::LEAF);
-        let holder = |n| holders.covering(Point::At(&key(n))).expect("every key has a holder, or nobody");
-        assert_eq!(
-            holder(4),
-            Fact { level: Level::LEAF, fences: extent(4).1, version: latest, group: GroupId(1) }
-        );
-        assert!((5..RANGES).all(|n| holder(n).group == GroupId(n as u32 % 5)));
-        assert!(holders.bytes() < 25 * RANGES as usize, "{} bytes", holders.bytes());
     }
 }

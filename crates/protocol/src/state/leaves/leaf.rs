@@ -67,6 +67,7 @@ pub struct Leaf {
 
 /// Most leaves have one page, which then needs no allocation of its own.
 type Layers = SmallVec<[Layer<Page>; 1]>;
+pub(super) type Claims = SmallVec<[Page; 2]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Layer<P> {
@@ -209,6 +210,17 @@ impl Leaf {
     #[inline]
     pub fn upper_bytes(&self) -> usize {
         self.changes.as_ref().filter(|_| self.is_upper).map_or(0, |upper| upper.memory())
+    }
+
+    /// Returns the memory that only a save can free.
+    pub fn unsaved_bytes(&self) -> usize {
+        let unsaved = if self.layers.is_empty() { self.image.as_ref() } else { self.patch() };
+        unsaved.map_or(0, |records| records.memory())
+    }
+
+    /// Returns claims that keep its pages from being freed.
+    pub(super) fn claims(&self) -> Claims {
+        self.layers.iter().map(|layer| layer.page.clone()).collect()
     }
 
     /// Returns the layers that lie beneath `changes`.
@@ -453,6 +465,7 @@ impl Leaf {
     }
 
     /// Whether it has as many pages as a read may need, so that it should be tidied before it is changed again.
+    #[inline]
     pub fn has_most_pages(&self) -> bool {
         // The pages that a segment was sealed from lie side by side.
         let is_stacked = |layer: &&Layer<Page>| !self.is_segment || layer.clip.is_none();

@@ -5,4 +5,5 @@ mod level;
 pub(crate) mod node;
 pub(crate) mod nodes;
 pub(crate) mod past;
+pub(crate) mod redo;
 pub(crate) mod view;

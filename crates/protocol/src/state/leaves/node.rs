@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, LeafLimits, LeafRevisions, Level, Records, Revision};
+use rightlink_tree::{
+    FactMap, Fences, Header, Key, LeafLimits, LeafRevisions, Level, Record, Records, Revision,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
+use crate::base::dated::TimeOfDay;
 use crate::base::extension::extension;
 use crate::persist::{Pages, Unread};
-use crate::state::{Leaf, LeafRow, NodeKey, Past, Size};
+use crate::state::{Leaf, LeafRow, NodeKey, Past, Pins, Size};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
@@ -44,6 +47,9 @@ pub struct Node<L = Leaf> {
     /// Whether it has changed since this replica last saved it.
     #[serde(skip)]
     pub is_unsaved: bool,
+    /// Whether its saved row lacks entries that are in the [redo log](super::redo).
+    #[serde(skip)]
+    pub is_deferred: bool,
     /// The last log entry that changed anything here.
     pub changed_at: Index,
     /// Encloses every key here that has no date. Retention may drop a leaf unread only if there is none.
@@ -93,7 +99,17 @@ impl Duties {
 impl<L> Node<L> {
     pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
         let (duties, ext) = Default::default();
-        Node { header, duties, leaving: false, is_unsaved: false, changed_at, undated: None, body, ext }
+        Node {
+            header,
+            duties,
+            leaving: false,
+            is_unsaved: false,
+            is_deferred: false,
+            changed_at,
+            undated: None,
+            body,
+            ext,
+        }
     }
 
     /// Returns the node with its revisions raised to cover these too.
@@ -153,6 +169,7 @@ impl<L> Node<L> {
             duties: self.duties,
             leaving: self.leaving,
             is_unsaved: self.is_unsaved,
+            is_deferred: self.is_deferred,
             changed_at: self.changed_at,
             undated: self.undated,
             body,
@@ -226,6 +243,7 @@ impl Node {
     }
 
     /// Roughly the memory that it takes besides its records, which no cache can win back.
+    #[inline]
     pub fn metadata_bytes(&self) -> usize {
         let key_bytes = |fences: &Fences| fences.bounds().map(Key::heap_bytes).sum::<usize>();
         let undated_bytes = self.undated.as_deref().map_or(0, |span| size_of::<Fences>() + key_bytes(span));
@@ -241,6 +259,22 @@ impl Node {
                 Body::Interior(children) => children.len() * fact_bytes,
             }
     }
+}
+
+/// Makes a change that has this revision. A deletion leaves the revision only with the leaf.
+pub fn change_leaf(mut change: Record<'_>, revision: Revision, node: &mut Node, pins: &Pins) {
+    node.keep_record(change.key, pins);
+    node.ext.revisions = node.ext.revisions.join(if change.value.is_some() {
+        change.revision = revision;
+        LeafRevisions::of_put(revision)
+    } else {
+        LeafRevisions::of_erasure(revision)
+    });
+    if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
+        node.note_undated(change.key);
+    }
+    let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
+    leaf.write(change);
 }
 
 /// Asks the disk for the first few leaves among `coming`, so that they are at hand when their turn comes.

@@ -8,6 +8,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, Range
 
 use super::leaf::FirstRows;
 use super::level::{LevelNodes, Slot};
+use super::redo::RedoLog;
 use super::view::{View, Views};
 use crate::base::coverage::Coverage;
 use crate::persist::{Cache, Pages, Unread};
@@ -70,6 +71,8 @@ struct Indexes {
     further_leaves: usize,
     metadata_bytes: usize,
     upper_bytes: usize,
+    with_most_pages: usize,
+    deferred_bytes: usize,
     overfull: BTreeSet<(Excess, NodeKey)>,
     sparse: BTreeSet<NodeKey>,
     crowded: BTreeSet<NodeKey>,
@@ -78,6 +81,7 @@ struct Indexes {
     edited_at: Index,
     /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
     unsaved: VecDeque<(NodeKey, Index)>,
+    redo: RedoLog,
 }
 
 /// What the indexes know of one node.
@@ -87,6 +91,8 @@ struct Entry {
     further_leaves: usize,
     metadata_bytes: usize,
     upper_bytes: usize,
+    has_most_pages: bool,
+    deferred_bytes: usize,
     needs: Needs,
 }
 
@@ -110,6 +116,8 @@ impl Nodes {
             further_leaves: 0,
             metadata_bytes: 0,
             upper_bytes: 0,
+            with_most_pages: 0,
+            deferred_bytes: 0,
             overfull: BTreeSet::new(),
             sparse: BTreeSet::new(),
             crowded: BTreeSet::new(),
@@ -117,6 +125,7 @@ impl Nodes {
             with_past: BTreeSet::new(),
             edited_at: Index::default(),
             unsaved: VecDeque::new(),
+            redo: RedoLog::default(),
         };
         Nodes {
             group,
@@ -275,6 +284,11 @@ impl Nodes {
         self.index.upper_bytes
     }
 
+    /// Whether any of the same [has the most pages](Leaf::has_most_pages). Usually none has.
+    pub fn has_any_most_pages(&self) -> bool {
+        self.index.with_most_pages > 0
+    }
+
     /// The nodes that seem too large. The size of a leaf on disk is only an estimate.
     pub fn overfull(&self) -> &BTreeSet<(Excess, NodeKey)> {
         &self.index.overfull
@@ -318,7 +332,7 @@ impl Nodes {
         }
         self.index.segments += usize::from(is_segment);
         self.to_lay_out.extend(node.awaits_layout().then(|| low.clone()));
-        node.is_unsaved = true;
+        (node.is_unsaved, node.is_deferred) = (true, false);
         while self.levels.len() <= level.index() {
             self.levels.push(LevelNodes::default());
             self.extents.push(RangeSet::default());
@@ -354,6 +368,9 @@ impl Nodes {
         }
         self.index.update(&node, self.index.entry(&node), Entry::default());
         self.index.note_unsaved(key.clone());
+        if node.is_deferred {
+            self.index.redo.release(&key.1);
+        }
         node
     }
 
@@ -570,13 +587,31 @@ impl Nodes {
     fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
         match self.levels[key.0.index()].slots.get_mut(&key.1) {
             Some(slot) if !slot.node.is_unsaved => {}
-            Some(slot) => {
-                slot.node.is_unsaved = false;
-                // Saving a segment may show that it is crowded.
-                self.index.track(&mut slot.node, |node| visit(key, Some(node)));
-            }
+            Some(slot) => self.index.save(slot, |node| visit(key, Some(node))),
             None => visit(key, None),
         }
+    }
+
+    /// Visits at most so many of the deferred leaves that the redo log's pass has yet to save.
+    pub fn take_deferred(&mut self, most: usize, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
+        for _ in 0..most {
+            let Some(low) = self.index.redo.next_due().cloned() else { return };
+            let slot = self.levels[0].slots.get_mut(&low).expect("a leaf that is removed is released");
+            self.index.save(slot, |node| visit(&(Level::LEAF, low), Some(node)));
+        }
+    }
+
+    pub fn redo(&self) -> &RedoLog {
+        &self.index.redo
+    }
+
+    pub fn redo_mut(&mut self) -> &mut RedoLog {
+        &mut self.index.redo
+    }
+
+    /// Returns the memory that saving the deferred leaves would free.
+    pub fn deferred_bytes(&self) -> usize {
+        self.index.deferred_bytes
     }
 
     pub fn unsaved_count(&self) -> usize {
@@ -623,6 +658,33 @@ impl Opened<'_> {
         (self.slot.node.changed_at, self.index.edited_at) = (at, at);
         self.index.mark_unsaved(self.slot);
         self.index.track(&mut self.slot.node, change)
+    }
+
+    /// Does the same for a change that only adds entries of the parcel index to a leaf. Returns whether the leaf is left for later, in
+    /// which case the caller must put those entries into the [redo log](super::redo).
+    pub fn edit_deferring(self, at: Index, change: impl FnOnce(&mut Node)) -> bool {
+        let Opened { slot, index } = self;
+        if slot.node.is_unsaved || index.redo.is_closed {
+            Opened { slot, index }.edit(at, change);
+            return false;
+        }
+        if !slot.node.is_deferred {
+            index.redo.defer(slot.node.fences().low.clone(), slot.node.leaf_mut().claims());
+        }
+        index.edited_at = at;
+        index.track(&mut slot.node, |node| {
+            (node.changed_at, node.is_deferred) = (at, true);
+            change(node)
+        });
+        // One that must be written whole has taken enough to be worth that, and cannot leave the cache until it is.
+        if slot.node.leaf_mut().pages().next().is_none() {
+            index.mark_unsaved(slot);
+        }
+        !slot.node.is_unsaved
+    }
+
+    pub fn node(&self) -> &Node {
+        &self.slot.node
     }
 }
 
@@ -672,7 +734,17 @@ impl Indexes {
         let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any(), has_past };
         let further_leaves = node.further_leaves(size, self.leaf_limits);
         let upper_bytes = node.leaf().map_or(0, Leaf::upper_bytes);
-        Entry { size, further_leaves, metadata_bytes: node.metadata_bytes(), upper_bytes, needs }
+        let has_most_pages = node.leaf().is_some_and(Leaf::has_most_pages);
+        let deferred_bytes = node.leaf().filter(|_| node.is_deferred).map_or(0, Leaf::unsaved_bytes);
+        Entry {
+            size,
+            further_leaves,
+            metadata_bytes: node.metadata_bytes(),
+            upper_bytes,
+            has_most_pages,
+            deferred_bytes,
+            needs,
+        }
     }
 
     #[inline(always)]
@@ -699,6 +771,9 @@ impl Indexes {
         self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
         self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
         self.upper_bytes = self.upper_bytes + after.upper_bytes - before.upper_bytes;
+        self.with_most_pages =
+            self.with_most_pages + usize::from(after.has_most_pages) - usize::from(before.has_most_pages);
+        self.deferred_bytes = self.deferred_bytes + after.deferred_bytes - before.deferred_bytes;
         if before.needs != after.needs {
             self.reindex(node, before.needs, after.needs);
         }
@@ -722,6 +797,17 @@ impl Indexes {
                 _ => {}
             }
         }
+    }
+
+    fn save(&mut self, slot: &mut Slot, save: impl FnOnce(&mut Node)) {
+        if slot.node.is_deferred {
+            self.redo.release(&slot.node.fences().low);
+        }
+        // Saving a segment may show that it is crowded.
+        self.track(&mut slot.node, |node| {
+            (node.is_unsaved, node.is_deferred) = (false, false);
+            save(node)
+        });
     }
 
     fn mark_unsaved(&mut self, slot: &mut Slot) {

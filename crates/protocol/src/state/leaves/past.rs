@@ -192,18 +192,22 @@ impl Past {
         revisions.retain(|&revision| revision < changed);
         revisions.dedup();
         let mut vouchers = Vec::<Voucher>::new();
+        // A pin that has yet to come may rely on what is kept for a later one, so each voucher reaches as far back as its parts do.
+        let mut floor = Revision::NONE;
         for revision in revisions {
             for part in parts.clone() {
-                let assumed = planted!(JoinVouchesForAll).then(|| part.fences().clone());
-                for keys in part.keys_readable_at(revision).chain(assumed) {
+                let assumed = planted!(JoinVouchesForAll).then(|| (part.fences().clone(), revision));
+                for (keys, since) in part.keys_alike_until(revision).chain(assumed) {
                     match vouchers.last_mut() {
                         Some(last) if *last.revisions.end() == revision && last.keys.high.is(&keys.low) => {
-                            last.keys.high = keys.high
+                            last.keys.high = keys.high;
+                            last.revisions = since.max(*last.revisions.start())..=revision;
                         }
-                        _ => vouchers.push(Voucher { keys, revisions: revision..=revision }),
+                        _ => vouchers.push(Voucher { keys, revisions: since.max(floor)..=revision }),
                     }
                 }
             }
+            floor = revision.next();
         }
         let expired = parts.clone().map(|part| part.ext.past.expired()).max().unwrap_or_default();
         let has_layers = !vouchers.is_empty() && !planted!(JoinLosesHistory);
@@ -250,9 +254,16 @@ impl<L> Node<L> {
 
     /// Returns those of its keys that can be read at this revision, in ascending order.
     pub fn keys_readable_at(&self, revision: Revision) -> impl Iterator<Item = Fences> {
+        self.keys_alike_until(revision).map(|(keys, _)| keys)
+    }
+
+    /// Returns the same, each with an earlier revision from which on they held what they held at this one.
+    fn keys_alike_until(&self, revision: Revision) -> impl Iterator<Item = (Fences, Revision)> {
         let vouchers = self.ext.past.vouchers().iter().filter(move |it| it.revisions.contains(&revision));
-        let unchanged = (self.last_change() <= revision).then(|| self.fences().clone());
-        vouchers.filter_map(|voucher| voucher.keys.intersect(self.fences())).chain(unchanged)
+        let unchanged = (self.last_change() <= revision).then(|| (self.fences().clone(), self.last_change()));
+        vouchers
+            .filter_map(|it| Some((it.keys.intersect(self.fences())?, *it.revisions.start())))
+            .chain(unchanged)
     }
 
     /// Drops the records that it keeps for snapshots, which can then no longer be read here.
@@ -331,4 +342,30 @@ impl Node {
         }
         past.vouchers().last().map(|voucher| *voucher.revisions.end())
     }
+}
+
+#[test]
+fn joined_leaves_serve_a_pin_that_arrives_within_the_leap_of_a_later_one() {
+    use rightlink_tree::{Header, LeafRevisions, Level};
+    use rightlink_wire::{Epoch, Snapshot, SnapshotId, Stamp};
+
+    let leaf = |fences, newest| {
+        Node::new(Header { fences, ..Header::root(Level::LEAF) }, Body::Leaf(Leaf::empty()), Index(1))
+            .with_revisions(LeafRevisions::of_put(Revision(newest)))
+    };
+    let (keys, epoch) = (Fences::all(), Epoch { cluster: 1, recovery: 0 });
+    let snapshot =
+        Snapshot { id: SnapshotId(1), revision: Revision(100), epoch, keys, gaps: Vec::new(), opened_at: 0 };
+    let mut pins = Pins::default();
+    pins.add(crate::state::Pin { snapshot, until: Stamp(1), last_table: 0 }, Revision(7));
+    let mut left = leaf(Fences::new(b"", Some(b"m")), 5);
+    left.keep_record(b"a", &pins);
+    let parts = [left.with_revisions(LeafRevisions::of_put(Revision(101))), leaf(Fences::new(b"m", None), 7)];
+    let mut whole = leaf(Fences::all(), 101);
+    whole.ext.past = Past::joined(parts.iter(), &pins);
+    let readable = |revision| Vec::from_iter(whole.keys_readable_at(Revision(revision)));
+    assert_eq!(
+        [6, 7, 50, 100].map(readable),
+        [vec![], vec![Fences::all()], vec![Fences::all()], vec![Fences::all()]]
+    );
 }

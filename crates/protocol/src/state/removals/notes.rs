@@ -1,6 +1,7 @@
 //! The notes of one cause: ranges of keys with a revision each, which can be made to fit into less room.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::Bound;
 
 use rightlink_tree::{Fences, High, Key, Revision};
@@ -42,6 +43,12 @@ impl Notes {
 
     /// Gives this revision to those of `keys` that have no greater one.
     pub fn raise(&mut self, keys: &Fences, revision: Revision) {
+        // Most deletes are of a key that has no note, and one search shows that.
+        let end = keys.high.key().map_or(Bound::Unbounded, Bound::Excluded);
+        let last = self.by_low.range::<Key, _>((Bound::Unbounded, end)).next_back();
+        if last.is_none_or(|(_, (high, _))| !high.is_above(&keys.low)) {
+            return self.insert(keys.clone(), revision);
+        }
         let mut rest = Some(keys.clone());
         for (old, was) in self.overlapping(keys).map(owned).collect::<Vec<_>>() {
             if was < revision {
@@ -63,11 +70,15 @@ impl Notes {
     }
 
     fn remove(&mut self, low: &Key) -> (High, Revision) {
-        let has_row = *self.unsaved.entry(low.clone()).or_insert(true);
-        if !has_row {
-            self.unsaved.remove(low);
-        }
+        self.mark_removed(low);
         self.by_low.remove(low).expect("a note begins there")
+    }
+
+    fn mark_removed(&mut self, low: &Key) {
+        match self.unsaved.entry(low.clone()) {
+            Entry::Occupied(has_row) if !has_row.get() => _ = has_row.remove(),
+            entry => _ = entry.or_insert(true),
+        }
     }
 
     pub fn clear(&mut self, keys: &Fences) {
@@ -112,41 +123,55 @@ impl Notes {
         is_rationed: bool,
         is_lost: impl Fn(&Fences) -> bool,
     ) -> Vec<(Fences, Revision)> {
-        let mut dropped = Vec::new();
-        if self.bytes() <= room(self.bytes()) {
-            return dropped;
+        let bytes = self.bytes();
+        if bytes <= room(bytes) {
+            return Vec::new();
         }
-        let size = |(keys, _): &(Fences, Revision)| bytes_of(&keys.low, &keys.high);
-        let (lost, live): (Vec<_>, Vec<_>) =
-            self.by_low.iter().map(owned).partition(|(keys, _)| is_lost(keys));
-        for mut notes in [lost, live] {
-            notes.sort_by_key(|&(_, revision)| revision);
-            let mut left: usize = notes.iter().map(size).sum();
+        let (mut classes, mut is_dropped) = ([Vec::new(), Vec::new()], vec![false; self.by_low.len()]);
+        for (position, (keys, revision)) in self.by_low.iter().map(owned).enumerate() {
+            let (bytes, series) = (bytes_of(&keys.low, &keys.high), series_from(&keys.low));
+            classes[usize::from(is_lost(&keys))].push(Candidate { position, revision, bytes, series });
+        }
+        for mut notes in classes {
+            notes.sort_unstable_by_key(|note| (note.revision, note.position));
+            let mut left: usize = notes.iter().map(|note| note.bytes).sum();
             let room = room(left);
             if is_rationed {
                 notes = by_share_of_depot(notes, room / 2);
             }
-            dropped.extend(notes.into_iter().take_while(|note| {
-                let is_over = left > room;
-                left -= size(note);
-                is_over
-            }));
+            for note in notes {
+                is_dropped[note.position] = left > room;
+                left -= note.bytes;
+            }
         }
-        dropped.iter().for_each(|(keys, _)| _ = self.remove(&keys.low));
+        let (mut is_dropped, mut dropped) = (is_dropped.into_iter(), Vec::new());
+        self.by_low.retain(|low, note| {
+            let goes = is_dropped.next() == Some(true);
+            dropped.extend(goes.then(|| owned((low, note))));
+            !goes
+        });
+        dropped.iter().for_each(|(keys, _)| self.mark_removed(&keys.low));
         dropped
     }
 }
 
+/// A note that may be dropped. Sorting these touches no key.
+struct Candidate {
+    position: usize,
+    revision: Revision,
+    bytes: usize,
+    series: u64,
+}
+
 /// Reorders notes, which are the oldest first, by how many bytes of newer ones their depots have, the most first. The newest notes of
 /// all do not count, up to `free_bytes`.
-fn by_share_of_depot(notes: Vec<(Fences, Revision)>, free_bytes: usize) -> Vec<(Fences, Revision)> {
+fn by_share_of_depot(notes: Vec<Candidate>, free_bytes: usize) -> Vec<Candidate> {
     let (mut shares, mut newer_bytes) = (BTreeMap::new(), 0);
-    let mut ranked = Vec::from_iter(notes.into_iter().rev().map(|(keys, revision)| {
-        let (share, bytes) =
-            (shares.entry(series_from(&keys.low)).or_insert(0), bytes_of(&keys.low, &keys.high));
-        newer_bytes += bytes;
-        *share += if newer_bytes > free_bytes { bytes } else { 0 };
-        (*share, (keys, revision))
+    let mut ranked = Vec::from_iter(notes.into_iter().rev().map(|note| {
+        let share = shares.entry(note.series).or_insert(0);
+        newer_bytes += note.bytes;
+        *share += if newer_bytes > free_bytes { note.bytes } else { 0 };
+        (*share, note)
     }));
     ranked.sort_by_key(|&(share, _)| share);
     ranked.into_iter().rev().map(|(_, note)| note).collect()

@@ -181,3 +181,13 @@ fn the_notes_claim_every_delete_only_since_the_last_that_they_may_lack() {
     old.take_over(&notes.passed_on(&all), Revision(50));
     assert_eq!([first_whole(&notes), first_whole(&old)], [Some(41); 2]);
 }
+
+#[test]
+fn a_flood_of_deletes_in_format_9_is_not_taken_for_an_expiry() {
+    let mut notes = RemovalNotes::default();
+    (1..10_000).for_each(|n| notes.note(Cause::Delete, &range(9, DATE + n, 1_000), Revision(n)));
+    assert!(notes.last_dropped() > Revision::NONE);
+    assert!(!notes.has_lost(&Fences::all()));
+    notes.note(Cause::Expiry, &Retention::with_older(&range(7, DATE, 1)), Revision(10_000));
+    assert!(notes.has_lost(&Fences::all()));
+}

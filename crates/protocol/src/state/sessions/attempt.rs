@@ -71,6 +71,7 @@ impl Serialize for Attempt {
 }
 
 impl<'de> Deserialize<'de> for Attempt {
+    #[inline]
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Attempt, D::Error> {
         deserializer.deserialize_tuple(MOST_FIELDS, AttemptVisitor)
     }
@@ -85,6 +86,7 @@ impl<'de> Visitor<'de> for AttemptVisitor {
         f.write_str("a write's id and its proxies")
     }
 
+    #[inline]
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Attempt, A::Error> {
         let fields = &mut fields;
         let session = SessionId(u64::from_le_bytes(next(fields)?));

@@ -35,6 +35,8 @@ const REPLY_BUDGET_BYTES: usize = 8 << 20;
 const MAX_UNSENT_BYTES: usize = 4 * REPLY_BUDGET_BYTES;
 /// A client that has read all its replies may ask for this much, though others have filled the budget for expected replies.
 const MODEST_FORECAST_BYTES: usize = 64 << 10;
+/// A forecast lapses after the first number of reviews without a reply, or the second if its replies may only be queued.
+const REVIEWS_TO_LAPSE: (u32, u32) = (2, 32);
 /// While its party has no room for input, a connection is read only this far beyond the request that is arriving.
 const PETTY_READ_BYTES: usize = UNIT_BYTES / 4;
 /// A turn reads this often for the rest of a request that has no room, which is ample for the largest. With TLS, a client
@@ -94,8 +96,8 @@ pub struct Connection {
     /// A moving average. It starts high, so that a new client's window opens only as replies prove small.
     typical_reply_bytes: usize,
     forecast: Forecast,
-    /// The forecast held it back at the last review, and no reply has come since.
-    is_overdue: bool,
+    /// How many reviews in a row have found it held back by the forecast, with no reply in between.
+    overdue_reviews: u32,
     /// The stream may hold a whole frame, which no event would announce.
     may_hold_frame: bool,
     /// Since when every turn has left input unread, and how long that had lasted at the latest one.
@@ -119,7 +121,7 @@ impl Connection {
             in_flight: 0,
             typical_reply_bytes: 32 * 1024,
             forecast: Forecast::new(),
-            is_overdue: false,
+            overdue_reviews: 0,
             may_hold_frame: true,
             behind: None,
             skipped: None,
@@ -142,12 +144,13 @@ impl Connection {
 
     /// Lets the [forecast](super::forecast) lapse if it has held the connection back since the last review.
     pub fn review_forecast(&mut self) {
-        let is_held = self.is_held_by_forecast();
-        if is_held && self.is_overdue {
+        self.overdue_reviews = if self.is_held_by_forecast() { self.overdue_reviews + 1 } else { 0 };
+        let is_queued = self.stream.share().is_some_and(|share| share.holding.has_replies_ahead());
+        if self.overdue_reviews >= if is_queued { REVIEWS_TO_LAPSE.1 } else { REVIEWS_TO_LAPSE.0 } {
             self.forecast.lapse(self.in_flight);
             self.stream.count_replies(0);
+            self.overdue_reviews = 0;
         }
-        self.is_overdue = is_held && !self.is_overdue;
     }
 
     pub fn should_write(&self) -> bool {
@@ -205,45 +208,77 @@ impl Connection {
             if !self.has_room() || extra_reads > 0 {
                 break;
             }
+            // Nearly all are small, and are decoded where they lie.
+            if self.skipped.is_none()
+                && let Some((payload, len)) = self.stream.peek_frame(PETTY_REQUEST_BYTES)
+                && let Ok(request) = Request::decode_copy(payload)
+            {
+                self.stream.pass_frame(len);
+                self.pass_on(request, meter, &mut take);
+                continue;
+            }
             let Some(frame) = self.next_frame(scratch, &mut extra_reads)? else {
                 self.may_hold_frame = false;
                 self.note_incomplete_request(now);
                 break;
             };
-            self.report_at = None;
-            self.in_flight += 1;
-            let decoded = match frame {
-                Frame::Whole(frame) => self.decode(frame).map_err(|error| self.reject(error)),
-                Frame::Garbage(error) => Err(self.reject(error)),
-                Frame::Skipped { id } => Err(self.refuse_skipped(id)),
+            let refusal = match frame {
+                Frame::Whole(frame) => match self.decode(frame) {
+                    Ok((request, has_room)) if has_room || request.op == Op::Ping => {
+                        self.pass_on(request, meter, &mut take);
+                        continue;
+                    }
+                    Ok((request, _)) => refuse_over_allowance(request.id),
+                    Err(error) => self.reject(error),
+                },
+                Frame::Garbage(error) => self.reject(error),
+                Frame::Skipped { id } => self.refuse_skipped(id),
             };
-            self.forecast.note_request(decoded.as_ref().map_or(&Op::Ping, |(request, _)| &request.op));
-            self.stream.count_replies(self.forecast.bytes());
-            let answer = match decoded {
-                Ok((Request { id, op: Op::Ping, .. }, _)) => Some(Response::plain(id, Outcome::Pong)),
-                Ok((request, false)) => {
-                    let message = Reason::OverAllowance
-                        .saying(format!("{}. Nothing was changed.", words::OVER_ALLOWANCE));
-                    Some(Response::plain(request.id, Outcome::failed(FailureKind::Overloaded, message)))
-                }
-                Ok((mut request, true)) => self
-                    .deny(&mut request)
-                    .or_else(|| self.refuse_shut_out(&request))
-                    .or_else(|| refuse_oversized(&request))
-                    .or_else(|| refuse_deadline_without_run(&request))
-                    .or_else(|| take(request, self.appetite(), meter)),
-                Err(refusal) => Some(refusal),
-            };
-            if let Some(response) = answer {
-                if let Outcome::Failed(failure) = &response.outcome {
-                    meter.note_failure(failure.kind);
-                }
-                self.reply(response);
-            }
+            self.note_request(&Op::Ping);
+            self.answer_at_once(refusal, meter);
         }
         let since = self.behind.map_or(now, |(since, _)| since);
         self.behind = (self.may_hold_frame || self.stream.is_readable()).then(|| (since, now - since));
         Ok(())
+    }
+
+    /// Gives the request to `take`, unless it can be answered here. A request is large, so this moves it only once.
+    #[inline(always)]
+    fn pass_on(
+        &mut self,
+        mut request: Request,
+        meter: &mut Meter,
+        take: &mut impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
+    ) {
+        self.note_request(&request.op);
+        if let Op::Ping = request.op {
+            self.answer_at_once(Response::plain(request.id, Outcome::Pong), meter);
+        } else if let Some(refusal) = self.deny(&mut request) {
+            self.answer_at_once(refusal, meter);
+        } else if let Some(refusal) = self.refuse_shut_out(&request) {
+            self.answer_at_once(refusal, meter);
+        } else if let Some(refusal) = refuse_oversized(&request) {
+            self.answer_at_once(refusal, meter);
+        } else if let Some(refusal) = refuse_deadline_without_run(&request) {
+            self.answer_at_once(refusal, meter);
+        } else if let Some(refusal) = take(request, self.appetite(), meter) {
+            self.answer_at_once(refusal, meter);
+        }
+    }
+
+    #[inline]
+    fn note_request(&mut self, op: &Op) {
+        (self.report_at, self.in_flight) = (None, self.in_flight + 1);
+        self.forecast.note_request(op);
+        self.stream.count_replies(self.forecast.bytes());
+    }
+
+    #[cold]
+    fn answer_at_once(&mut self, mut response: Response, meter: &mut Meter) {
+        if let Outcome::Failed(failure) = &response.outcome {
+            meter.note_failure(failure.kind);
+        }
+        self.reply(&mut response);
     }
 
     fn fill(&mut self, scratch: &mut [u8]) -> io::Result<()> {
@@ -416,9 +451,9 @@ impl Connection {
         self.in_flight
     }
 
-    pub fn reply(&mut self, mut response: Response) {
+    pub fn reply(&mut self, response: &mut Response) {
         self.forecast.note_reply(&response.outcome, self.in_flight);
-        (self.in_flight, self.is_overdue) = (self.in_flight - 1, false);
+        (self.in_flight, self.overdue_reviews) = (self.in_flight - 1, 0);
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {
@@ -428,13 +463,13 @@ impl Connection {
         // The client has to greet again, to learn which cluster the machine has entered.
         self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());
         if let Some(pass) = self.stream.pass() {
-            pass.conceal(&mut response);
+            pass.conceal(response);
         }
         let before = self.stream.unsent_bytes();
         if let Some(message) = self.reason_to_drop(&response.outcome) {
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
         }
-        self.stream.send(|out| response.encode_frame(out));
+        self.stream.send(|out| response.encode_in_place(out));
         self.typical_reply_bytes = (15 * self.typical_reply_bytes + self.stream.unsent_bytes() - before) / 16;
         self.stream.count_replies(self.forecast.bytes());
     }
@@ -464,6 +499,11 @@ fn detach(frame: Bytes) -> Result<Bytes, WireError> {
     let mut copy = Vec::with_capacity(HEADER_BYTES + frame.len());
     Request::decode(frame)?.encode_frame(&mut copy);
     Ok(Bytes::from(copy.into_boxed_slice()).slice(HEADER_BYTES..))
+}
+
+fn refuse_over_allowance(id: u64) -> Response {
+    let message = Reason::OverAllowance.saying(format!("{}. Nothing was changed.", words::OVER_ALLOWANCE));
+    Response::plain(id, Outcome::failed(FailureKind::Overloaded, message))
 }
 
 /// Refuses a request whose key or value is too long. The machine would do so too, but only after it had waited in the queue.

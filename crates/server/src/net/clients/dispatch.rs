@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use rightlink_protocol::roster::MAX_SHARDS;
-use rightlink_protocol::{ClientId, PartyId, VALUE_BUDGET_BYTES, largest_share};
+use rightlink_protocol::{ClientId, PartyId, VALUE_BUDGET_BYTES, large_value_bytes, largest_share};
 use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
@@ -17,10 +17,8 @@ use super::connection::{Appetite, Arrival};
 use super::room::{ROOMS_A_SHARD, room_of};
 use crate::runtime::mailbox::Mailbox;
 
-/// The most requests that wait for one shard's thread. Beyond that, only modest clients are served.
+/// The most requests that wait in one shard's queue, and that are on their way to it. Beyond that, only modest clients are served.
 pub const MAX_QUEUE: usize = 64 * 1024;
-/// The length of that queue bounds what values of up to this size can add up to.
-const PETTY_VALUE_BYTES: usize = VALUE_BUDGET_BYTES / MAX_QUEUE;
 /// Replies count against their party only once they are written. While this much is on its way between threads, reads lose
 /// their answers, unless those are small.
 const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
@@ -39,8 +37,8 @@ pub struct Exchange {
     homes: Mutex<Vec<(GroupId, usize)>>,
     /// Rises when a shard is added or `homes` changes.
     version: AtomicUsize,
-    /// The most I/O threads that each shard may use when it is busy, if there are several shards.
-    io_threads: AtomicUsize,
+    /// The node's share of its computer's cores, or zero until that is known.
+    cores: AtomicUsize,
     /// How many shards there are besides the first.
     further_shards: AtomicUsize,
     /// The size of the large values in requests that wait for a shard.
@@ -53,7 +51,7 @@ pub struct Exchange {
 struct ShardQueues {
     /// It is bounded by the rooms, which refuse requests while many are `waiting`.
     requests: Mailbox<(ClientId, Request)>,
-    /// Counts those too that the shard has taken from its mailbox and not yet looked at.
+    /// Counts those too that the shard has taken from its mailbox and not yet queued.
     waiting: AtomicUsize,
     /// Its part of [`Exchange::value_bytes`].
     value_bytes: AtomicUsize,
@@ -99,15 +97,20 @@ impl Exchange {
         self.further_shards.load(Relaxed)
     }
 
-    /// Lets the shards have I/O threads only for those of the node's `cores` that their own threads leave. They already
-    /// divide the sockets among them, and a thread more would only make them wait for a core.
+    /// Takes the node's share of its computer's cores, rounded down. Less than one counts as one.
     pub fn share_cores(&self, cores: usize) {
-        let shards = self.further_shards() + 1;
-        self.io_threads.store(cores.saturating_sub(shards).div_ceil(shards), Relaxed);
+        self.cores.store(cores.max(1), Relaxed);
     }
 
-    pub(super) fn most_io_threads(&self) -> usize {
-        if self.further_shards() == 0 { usize::MAX } else { self.io_threads.load(Relaxed) }
+    /// Returns how many I/O threads a shard may use: its part of the cores that the shards' own threads leave. More would only
+    /// wait for each other. But a crowd's sockets cost over twice as much as its requests, so they always get two for the node.
+    pub(super) fn most_io_threads(&self, has_crowd: bool) -> usize {
+        let shards = self.further_shards() + 1;
+        match self.cores.load(Relaxed) {
+            0 => usize::MAX,
+            cores if has_crowd || shards == 1 => cores.saturating_sub(shards).max(2).div_ceil(shards),
+            cores => cores.saturating_sub(shards).div_ceil(shards),
+        }
     }
 
     pub fn set_homes(&self, homes: Vec<(GroupId, usize)>) {
@@ -158,12 +161,6 @@ fn subtract(counter: &AtomicUsize, amount: usize) {
     if amount > 0 {
         counter.fetch_sub(amount, Relaxed);
     }
-}
-
-/// Returns the size of a request's value, or zero if that is small.
-pub fn large_value_bytes(request: &Request) -> usize {
-    let Op::Write { write, .. } = &request.op else { return 0 };
-    write.value().map(|value| value.len()).filter(|&bytes| bytes > PETTY_VALUE_BYTES).unwrap_or(0)
 }
 
 /// Returns the size of a reply's payload, or zero if that is small.
@@ -240,7 +237,8 @@ impl Dispatcher {
             Op::Admin(_) => named,
             _ => request.group.and_then(home).unwrap_or(self.own),
         };
-        let (Batch { waiting, added, .. }, value_bytes) = (&self.batches[shard], large_value_bytes(request));
+        let (Batch { waiting, added, .. }, value_bytes) =
+            (&self.batches[shard], large_value_bytes(&request.op));
         if appetite == Appetite::Large && waiting + added >= MAX_QUEUE {
             return None;
         }
@@ -290,11 +288,11 @@ impl Outbox {
     }
 
     #[inline]
-    pub fn reply(&mut self, client: ClientId, mut response: Response) {
+    pub fn reply(&mut self, client: ClientId, response: &mut Response) {
         if self.due.is_empty() {
             self.unwritten_bytes = self.exchange.unwritten_bytes.load(Relaxed);
         }
-        let bytes = large_reply_bytes(&response);
+        let bytes = large_reply_bytes(response);
         if bytes > 0 && response.outcome.is_read() && !self.claim_room(client.party(), bytes) {
             let message = "this machine has more rows to send than it can. Nothing was changed.";
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
@@ -306,7 +304,7 @@ impl Outbox {
             self.batches.resize_with(room + 1, Replies::new);
         }
         self.due.extend(self.batches[room].is_empty().then_some(room));
-        self.batches[room].push_back((client, response));
+        self.batches[room].push_back((client, std::mem::replace(response, Response::progress())));
     }
 
     fn claim_room(&mut self, party: PartyId, bytes: usize) -> bool {
@@ -355,6 +353,7 @@ mod tests {
             id: 1,
             group: None,
             any_replica: false,
+            wants_neighbours: false,
             scope: Default::default(),
             caller: None,
             time_left: None,
@@ -380,7 +379,7 @@ mod tests {
         for outcome in [Outcome::Whereabouts(scans.into()), Outcome::Summary(cuts.into())] {
             let mut outbox = Outbox::new(Arc::default());
             let mut is_served = || {
-                outbox.reply(ClientId(1), Response::plain(1, outcome.clone()));
+                outbox.reply(ClientId(1), &mut Response::plain(1, outcome.clone()));
                 outbox.batches[1].pop_back().unwrap().1.outcome == outcome
             };
             assert!((0..2000).filter(|_| is_served()).count() < 1100);
@@ -392,7 +391,7 @@ mod tests {
         let mut outbox = Outbox::new(Arc::default());
         let value = Outcome::Value(Some(vec![7; 1 << 16].into()));
         let mut is_served = |client| {
-            outbox.reply(ClientId(client), Response::plain(1, value.clone()));
+            outbox.reply(ClientId(client), &mut Response::plain(1, value.clone()));
             outbox.batches[client as usize].pop_back().unwrap().1.outcome == value
         };
         let served = (0..2000).filter(|_| is_served(1)).count();

@@ -66,6 +66,7 @@ mod tests {
                 id,
                 group: None,
                 any_replica: true,
+                wants_neighbours: false,
                 scope: Default::default(),
                 time_left: None,
                 seen: Default::default(),

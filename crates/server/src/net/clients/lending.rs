@@ -15,6 +15,8 @@ const RECALL_AFTER: Duration = Duration::from_secs(1);
 /// A turn that finds this many requests has met a burst, as after a failover. The sockets are lent without waiting for
 /// a reading, and for long enough to take some.
 const BURST: usize = 512;
+/// A crowd's requests each take a system call, and so many take as long.
+const BURST_OF_A_CROWD: usize = 64;
 const BURST_LOAN: Duration = Duration::from_millis(100);
 /// Each I/O thread makes batches of its own, and wants a core. So they are as few as can each stay below the first of
 /// these shares of their time, and are more again as soon as they pass the second.
@@ -77,13 +79,13 @@ impl Lending {
     }
 
     /// Call this on the driver's thread, after a turn that found so many `requests` waiting.
-    pub fn threads_wanted(&mut self, now: Instant, requests: usize, spent: IoTime) -> usize {
+    pub fn threads_wanted(&mut self, now: Instant, requests: usize, has_crowd: bool, spent: IoTime) -> usize {
         let IoThreads::WhenBusy(most @ 1..) = self.io_threads else { return self.io_threads.count() };
         if now >= self.lent_until {
             // Nothing shows yet how large a new load is.
             (self.threads, self.trial) = (most, (now, Duration::ZERO));
         }
-        if requests >= BURST {
+        if requests >= if has_crowd { BURST_OF_A_CROWD } else { BURST } {
             self.lent_until = self.lent_until.max(now + BURST_LOAN);
         }
         if let Some(Usage { cpu, elapsed }) = self.meter.read(now) {

@@ -24,20 +24,23 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rightlink_protocol::ClientId;
+use rightlink_protocol::{ClientId, large_value_bytes};
 use rightlink_wire::{Request, Response};
 
 pub use self::connection::Arrival;
-use self::dispatch::{Dispatcher, Outbox, Requests, large_value_bytes};
+use self::dispatch::{Dispatcher, Outbox, Requests};
 pub use self::dispatch::{Exchange, MAX_QUEUE};
 use self::io_thread::{IoThread, Shared};
 pub use self::lending::IoThreads;
 use self::lending::{IoTime, Lending};
 pub use self::room::is_bound;
 use self::room::{ROOMS_A_SHARD, Room};
+pub use self::room_set::LOOK_AHEAD;
 use self::room_set::{PolledRoom, RoomSet};
 use crate::meter::Readings;
 use crate::runtime::mailbox::{EventLoop, Mailbox};
+
+const CROWD: usize = 256;
 
 /// One shard's share of the connections of clients.
 pub struct Clients {
@@ -49,6 +52,9 @@ pub struct Clients {
     lent_to: usize,
     shared: Arc<Shared>,
     lending: Lending,
+    /// What all the I/O threads had worked at the last turn, and the average one.
+    total_work: Duration,
+    mean_work: Duration,
     /// The requests that other threads have read for this shard.
     requests: Mailbox<(ClientId, Request)>,
     /// What the driver's queue held after the last [`Clients::receive`].
@@ -103,6 +109,8 @@ impl Clients {
             lending: Lending::new(io_threads, Instant::now()),
             inline: RoomSet::new(inline, 1),
             lent_to: 0,
+            total_work: Duration::ZERO,
+            mean_work: Duration::ZERO,
             requests,
             received: 0,
             received_bytes: 0,
@@ -145,20 +153,30 @@ impl Clients {
         self.inline.connections() + self.shared.connections.load(Relaxed)
     }
 
-    /// Returns how long the average I/O thread has worked so far, counting those that have no rooms.
+    /// Whether the connections are so many that nearly every request comes in a packet of its own.
+    pub fn has_crowd(&self) -> bool {
+        self.connections() >= CROWD
+    }
+
+    /// Returns how long the average I/O thread has worked so far, counting all those that may be given rooms.
     pub fn io_work_time(&self) -> Duration {
-        self.shared.work_time() / self.threads.len().max(1) as u32
+        self.mean_work
     }
 
     /// Appends the requests that have arrived for this shard. The caller takes those that it serves off the front.
     pub fn receive(&mut self, queue: &mut Requests) {
+        self.receive_beside(0, queue)
+    }
+
+    /// Does the same for a caller that has moved some to another queue, where so many `queued_bytes` of their large values still wait.
+    pub fn receive_beside(&mut self, queued_bytes: usize, queue: &mut Requests) {
         let bytes_from = |first, queue: &Requests| -> usize {
-            queue.range(first..).map(|(_, request)| large_value_bytes(request)).sum()
+            queue.range(first..).map(|(_, request)| large_value_bytes(&request.op)).sum()
         };
         let Shared { exchange, shard, .. } = &*self.shared;
         // A long queue of small requests is not gone through in every turn.
         let (left, left_bytes) =
-            (queue.len(), if self.received_bytes > 0 { bytes_from(0, queue) } else { 0 });
+            (queue.len(), queued_bytes + if self.received_bytes > 0 { bytes_from(0, queue) } else { 0 });
         exchange.note_served(*shard, self.received - left, self.received_bytes - left_bytes);
         self.requests.take_all(queue);
         self.inline.read(&mut self.dispatcher, Some(queue));
@@ -166,13 +184,31 @@ impl Clients {
         (self.received, self.received_bytes) = (queue.len(), left_bytes + new_bytes);
     }
 
+    pub fn reply(&mut self, client: ClientId, mut response: Response) {
+        self.reply_in_place(client, &mut response);
+    }
+
+    /// Does the same without moving the response, unless another thread has its client. What is left of it is of no use.
     #[inline]
-    pub fn reply(&mut self, client: ClientId, response: Response) {
-        if !self.is_lent() && room::room_of(client) / ROOMS_A_SHARD == self.shared.shard {
+    pub fn reply_in_place(&mut self, client: ClientId, response: &mut Response) {
+        if self.is_inline(client) {
             self.inline.reply(client, response)
         } else {
             self.outbox.reply(client, response)
         }
+    }
+
+    /// Begins to fetch what a reply will need, if it is this thread that encodes it. Call it [`LOOK_AHEAD`] replies before.
+    #[inline]
+    pub fn prefetch(&mut self, client: ClientId, response: &Response) {
+        if self.is_inline(client) {
+            self.inline.prefetch(client, response);
+        }
+    }
+
+    #[inline]
+    fn is_inline(&self, client: ClientId) -> bool {
+        !self.is_lent() && room::room_of(client) / ROOMS_A_SHARD == self.shared.shard
     }
 
     /// Notes whether this shard is on probation, and returns whether its clients are to be told that the node is.
@@ -190,11 +226,16 @@ impl Clients {
     /// the end of a turn that found so many `requests` waiting.
     pub fn follow_load(&mut self, now: Instant, requests: usize) {
         let spent = IoTime { cpu: self.shared.cpu_time(), work: self.shared.work_time() };
-        let threads = self.lending.threads_wanted(now, requests, spent);
-        self.lend_to(match self.io_threads {
-            IoThreads::Fixed(_) => threads,
-            IoThreads::WhenBusy(_) => threads.min(self.exchange().most_io_threads()),
-        });
+        let (has_crowd, rooms) = (self.has_crowd(), self.threads.len());
+        let allowed = match self.io_threads {
+            IoThreads::Fixed(_) => rooms,
+            IoThreads::WhenBusy(_) => rooms.min(self.exchange().most_io_threads(has_crowd)),
+        };
+        let most = (1..=allowed).rfind(|&threads| rooms.is_multiple_of(threads)).unwrap_or(0);
+        self.mean_work +=
+            (spent.work - std::mem::replace(&mut self.total_work, spent.work)) / most.max(1) as u32;
+        let threads = self.lending.threads_wanted(now, requests, has_crowd, spent);
+        self.lend_to(threads.min(most));
     }
 
     fn lend_to(&mut self, threads: usize) {
@@ -287,7 +328,7 @@ mod tests {
             clients.receive(&mut queue);
             clients.flush();
         }
-        let bytes = queue.drain(..).map(|(_, request)| large_value_bytes(&request)).sum();
+        let bytes = queue.drain(..).map(|(_, request)| large_value_bytes(&request.op)).sum();
         clients.receive(&mut queue);
         assert_eq!(clients.exchange().value_bytes.load(Relaxed), 0);
         bytes
@@ -343,6 +384,21 @@ mod tests {
         for (cores, threads) in [(2, 0), (3, 1), (6, 2)] {
             first.exchange().share_cores(cores);
             first.follow_load(now, MAX_QUEUE);
+            assert_eq!(first.lent_to, threads);
+        }
+    }
+
+    #[test]
+    fn a_crowd_gets_two_threads_of_a_node_that_shares_its_cores_as_soon_as_a_few_dozen_requests_wait() {
+        let (driver, readings) = (EventLoop::new().unwrap(), Readings::default());
+        for (shards, cores, threads) in [(1, 0, 2), (1, 2, 2), (1, 8, 4), (2, 2, 1)] {
+            let mut first = Clients::new(IoThreads::WhenBusy(4), &driver, &readings).unwrap();
+            let _others = Vec::from_iter((1..shards).map(|shard| first.for_shard(shard, &driver, &readings)));
+            first.exchange().share_cores(cores);
+            first.follow_load(Instant::now(), 100);
+            assert_eq!(first.lent_to, 0);
+            first.shared.connections.store(CROWD, Relaxed);
+            first.follow_load(Instant::now(), 100);
             assert_eq!(first.lent_to, threads);
         }
     }

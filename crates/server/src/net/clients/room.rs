@@ -9,8 +9,8 @@ use mio::{Registry, Token};
 use rightlink_access::Role;
 use rightlink_protocol::roster::MAX_SHARDS;
 use rightlink_protocol::{ClientId, RequestQueue};
-use rightlink_tree::{prefetch, prefetch_bytes};
-use rightlink_wire::{Outcome, Response};
+use rightlink_tree::prefetch;
+use rightlink_wire::Response;
 use slab::Slab;
 
 use super::connection::{Arrival, Connection};
@@ -167,8 +167,8 @@ impl Room {
     }
 
     /// The reply is dropped if the client has gone.
-    pub fn reply(&mut self, client: ClientId, response: Response) {
-        self.meter.note_reply(client, &response);
+    pub fn reply(&mut self, client: ClientId, response: &mut Response) {
+        self.meter.note_reply(client, response);
         let slot = slot_of(client);
         if let Some(seat) = self.seats.get_mut(slot).filter(|seat| seat.client == client) {
             if response.is_progress() {
@@ -188,11 +188,7 @@ impl Room {
     #[inline]
     pub fn prefetch(&self, client: ClientId, response: &Response) {
         self.seats.get(slot_of(client)).inspect(|seat| prefetch(*seat));
-        match &response.outcome {
-            Outcome::Value(Some(value)) | Outcome::Found { value, .. } => prefetch_bytes(value),
-            Outcome::Page(page) => page.rows.prefetch(),
-            _ => {}
-        }
+        response.outcome.prefetch();
     }
 
     /// One write for each connection that has replies, however many.
@@ -283,7 +279,7 @@ mod tests {
     use std::net::{Shutdown, TcpStream};
 
     use bytes::{Bytes, BytesMut};
-    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request, frame};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, Request, frame};
 
     use super::*;
     use crate::net::clients::dispatch::{Exchange, Requests};
@@ -327,8 +323,8 @@ mod tests {
         assert_eq!(slot_of(first), slot_of(second));
 
         let answer = |value: &'static str| Response::plain(1, Outcome::Value(Some(value.into())));
-        room.reply(first, answer("for the first"));
-        room.reply(second, answer("for the second"));
+        room.reply(first, &mut answer("for the first"));
+        room.reply(second, &mut answer("for the second"));
         room.flush();
         room.seats[slot_of(second)].connection.stream.socket().shutdown(Shutdown::Write).unwrap();
         let mut received = Vec::new();
@@ -347,7 +343,7 @@ mod tests {
         let (mut socket, client) = ask_often(&mut room, &mut events, 1000);
         let answer = Response::plain(1, Outcome::Value(None));
         for _ in 0..2 {
-            room.reply(client, answer.clone());
+            room.reply(client, &mut answer.clone());
             room.flush();
             std::thread::sleep(Duration::from_millis(20));
             read(&mut room, &events, &mut VecDeque::new());

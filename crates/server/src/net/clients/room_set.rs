@@ -10,8 +10,8 @@ use super::room::{ROOMS_A_SHARD, Room, room_of};
 use crate::runtime::mailbox::{EventLoop, Mailbox};
 use crate::runtime::pacer::Pacer;
 
-/// Replies that were made on another core are fetched so many ahead.
-const LOOK_AHEAD: usize = 4;
+/// The rows of replies are fetched so many replies ahead.
+pub const LOOK_AHEAD: usize = 4;
 
 /// A room with the event loop that watches its sockets. The two move between threads together.
 pub struct PolledRoom {
@@ -106,8 +106,13 @@ impl RoomSet {
     }
 
     #[inline]
-    pub fn reply(&mut self, client: ClientId, response: Response) {
+    pub fn reply(&mut self, client: ClientId, response: &mut Response) {
         self.room_of(client).reply(client, response);
+    }
+
+    #[inline]
+    pub fn prefetch(&mut self, client: ClientId, response: &Response) {
+        self.room_of(client).prefetch(client, response);
     }
 
     /// Takes the replies that other threads have made, and writes all.
@@ -115,13 +120,15 @@ impl RoomSet {
         for PolledRoom { room, .. } in &mut self.rooms {
             let mut bytes = 0;
             room.queues.replies.take_all(&mut self.replies);
-            while let Some((client, response)) = self.replies.pop_front() {
-                if let Some((client, response)) = self.replies.get(LOOK_AHEAD) {
+            for next in 0..self.replies.len() {
+                if let Some((client, response)) = self.replies.get(next + LOOK_AHEAD) {
                     room.prefetch(*client, response);
                 }
-                bytes += large_reply_bytes(&response);
-                room.reply(client, response);
+                let (client, response) = &mut self.replies[next];
+                bytes += large_reply_bytes(response);
+                room.reply(*client, response);
             }
+            self.replies.clear();
             room.flush();
             exchange.note_written(bytes);
         }

@@ -69,6 +69,14 @@ impl Holding {
         is_within_share(own, all, budget.bytes())
     }
 
+    /// Whether the replies that the connection's party expects may only be queued: behind other parties', which hold more of that
+    /// budget, or behind its own unsent ones.
+    pub fn has_replies_ahead(&self) -> bool {
+        let held = |usage: &Usage, budget: Budget| usage.0[budget as usize].load(Relaxed);
+        held(&self.machine, Budget::ExpectedReplies) > 2 * held(&self.party, Budget::ExpectedReplies)
+            || held(&self.party, Budget::UnsentReplies) > 0
+    }
+
     /// Notes how much of this budget the connection holds now.
     #[inline]
     pub fn set(&mut self, budget: Budget, bytes: usize) {

@@ -3,9 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Token;
+
+/// A caller with less than this until its deadline has waited for half as long as a client does.
+const TIME_TO_SPARE: Duration = Duration::from_secs(3);
 
 /// Returns the address under which a caller is counted. A host can take any IPv6 address in its /64, so all of
 /// those count as one.
@@ -35,8 +38,8 @@ struct Entry<T> {
 #[derive(Default)]
 struct Source {
     present: BTreeSet<Token>,
-    /// Those who have had a turn go first, so that what was begun is finished. Of the others the newest does:
-    /// in a long line the oldest are about to give up, and serving only them would get nobody in.
+    /// Those who have had a turn go first, so that what was begun is finished. Of the others the oldest does, unless
+    /// it is about to give up. The line is then so long that serving it in order would get nobody in, and the newest goes first.
     in_line: BTreeSet<(bool, Token)>,
     is_in_turns: bool,
 }
@@ -89,12 +92,17 @@ impl<T> Lobby<T> {
     }
 
     /// One from each address in turn.
-    pub fn next_in_line(&mut self) -> Option<Token> {
+    pub fn next_in_line(&mut self, now: Instant) -> Option<Token> {
         loop {
             let address = self.turns.pop_front()?;
+            let line = &self.sources[&address].in_line;
+            let oldest = line.first().copied().filter(|(_, token)| {
+                self.strangers[token].deadline >= now + TIME_TO_SPARE
+                    && !line.last().is_some_and(|last| last.0)
+            });
             let next = self.edit(address, |source| {
                 source.is_in_turns = !source.in_line.is_empty();
-                source.in_line.pop_last()
+                oldest.and_then(|oldest| source.in_line.take(&oldest)).or_else(|| source.in_line.pop_last())
             });
             if let Some((_, token)) = next {
                 self.turns.push_back(address);
@@ -130,6 +138,19 @@ mod tests {
     }
 
     #[test]
+    fn a_line_is_served_in_order_until_its_first_is_about_to_give_up() {
+        let (mut lobby, now, source) = (Lobby::new(), Instant::now(), IpAddr::from([10, 0, 0, 1]));
+        for number in 0..10 {
+            lobby.insert(Token(number), source, now + Duration::from_secs(5), ());
+            lobby.line_up(Token(number));
+        }
+        let mut next_after = |seconds| lobby.next_in_line(now + Duration::from_secs(seconds)).unwrap().0;
+        assert_eq!([0, 1, 3, 3].map(&mut next_after), [0, 1, 9, 8]);
+        lobby.line_up(Token(9));
+        assert_eq!(lobby.next_in_line(now), Some(Token(9)), "what was begun comes first");
+    }
+
+    #[test]
     fn a_crowd_from_one_address_is_turned_out_first_and_served_no_faster() {
         let (mut lobby, now) = (Lobby::new(), Instant::now());
         let (honest, flood) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
@@ -139,13 +160,13 @@ mod tests {
         }
         assert_eq!(lobby.least_welcome(), Some(Token(1)));
         lobby.remove(Token(1));
-        assert_eq!([(); 5].map(|()| lobby.next_in_line().unwrap().0), [99, 98, 0, 97, 96]);
+        assert_eq!([(); 5].map(|()| lobby.next_in_line(now).unwrap().0), [99, 98, 0, 97, 96]);
         lobby.line_up(Token(97));
         lobby.insert(Token(100), flood, now, ());
         lobby.line_up(Token(100));
-        assert_eq!(lobby.next_in_line(), Some(Token(97)), "what was begun comes first");
+        assert_eq!(lobby.next_in_line(now), Some(Token(97)), "what was begun comes first");
 
         (0..=100).for_each(|number| _ = lobby.remove(Token(number)));
-        assert_eq!((lobby.next_in_line(), lobby.least_welcome(), lobby.sources.len()), (None, None, 0));
+        assert_eq!((lobby.next_in_line(now), lobby.least_welcome(), lobby.sources.len()), (None, None, 0));
     }
 }

@@ -244,7 +244,7 @@ impl Door {
             self.early.drain(..).for_each(|token| self.lobby.line_up(token));
         }
         while let Some(handshakes) = self.handshakes.as_mut().filter(|handshakes| handshakes.has_room())
-            && let Some(token) = self.lobby.next_in_line()
+            && let Some(token) = self.lobby.next_in_line(Instant::now())
         {
             if let Some(Stranger::Shaking(handshake) | Stranger::Early(handshake)) =
                 self.lobby.get_mut(token).map(Stranger::leave)

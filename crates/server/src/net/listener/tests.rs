@@ -36,7 +36,7 @@ fn a_crowd_is_told_that_it_is_queued_if_it_asked_and_all_of_it_gets_in() {
         session.was_queued()
     };
     // They are all there before the listener's first turn.
-    let (others, askers) = ([false; 10].map(dial), [true; 10].map(dial));
+    let (askers, others) = ([true; 10].map(dial), [false; 10].map(dial));
 
     let events = EventLoop::new().unwrap();
     let rooms = Rooms {
@@ -49,6 +49,6 @@ fn a_crowd_is_told_that_it_is_queued_if_it_asked_and_all_of_it_gets_in() {
     };
     let _door = Door::open(listener, Arc::default(), Some((&guard, 1)), rooms).unwrap();
     let told = askers.map(was_queued);
-    assert_eq!((&told[..6], &told[6..]), (&[true; 6][..], &[false; 4][..]), "the newest four need not wait");
+    assert_eq!((&told[..4], &told[4..]), (&[false; 4][..], &[true; 6][..]), "the first four need not wait");
     assert_eq!(others.map(was_queued), [false; 10]);
 }

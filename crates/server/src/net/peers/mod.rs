@@ -271,6 +271,13 @@ impl Peers {
         }
     }
 
+    /// Whether the computer of `peer` has stopped acknowledging what is sent to it.
+    pub fn is_unacknowledged(&self, peer: MachineId) -> bool {
+        self.links
+            .iter()
+            .any(|(_, link)| link.peer == peer && segments::is_unacknowledged(link.stream.socket()))
+    }
+
     /// Writes and dials, and returns when it next has something to do that no event will announce.
     pub fn flush(&mut self, now: Instant) -> Option<Instant> {
         // This needs no timer of its own: a machine that has links has heartbeats to send.

@@ -20,6 +20,11 @@ impl SegmentCounter {
     }
 }
 
+/// Whether a segment has timed out, and its copy has not been acknowledged either.
+pub fn is_unacknowledged(socket: &impl AsFd) -> bool {
+    tcp_info(socket).tcpi_retransmits > 0
+}
+
 /// Whatever the kernel does not know is zero.
 #[expect(unsafe_code, reason = "TCP's counts have no safe interface")]
 fn tcp_info(socket: &impl AsFd) -> libc::tcp_info {
@@ -51,6 +56,6 @@ mod tests {
         }
         let (sent, lost) = counter.read(&socket);
         assert!((10..20).contains(&sent) && lost <= sent - 10, "{sent} and {lost}");
-        assert!(counter.read(&socket).0 < 10);
+        assert!(counter.read(&socket).0 < 10 && !is_unacknowledged(&socket));
     }
 }

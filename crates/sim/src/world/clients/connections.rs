@@ -42,6 +42,8 @@ pub struct Connection {
 pub enum Purpose {
     Router(ConnectionId),
     Single(Ticket),
+    /// The id of each request is its ticket.
+    Pipeline,
 }
 
 impl Clients {

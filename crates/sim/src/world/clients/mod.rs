@@ -13,7 +13,8 @@ use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{GroupId, Level, Point};
 use rightlink_wire::{
-    Address, FailureKind, Keys, Op, Outcome, RESERVED_START, Receipt, Request, Response, Scope, Seen, TableId,
+    Address, FailureKind, Keys, Op, Outcome, RESERVED_START, Receipt, Request, Response, Scope, Seen,
+    TableId, index_keys,
 };
 
 use self::connections::{Connection, Purpose};
@@ -64,6 +65,8 @@ pub struct Clients {
     /// The last that a smart client was given, and what each simple client presents.
     last_receipt: Option<Receipt>,
     presented: BTreeMap<ClientNo, Seen>,
+    /// The connections of the simple clients that send all their requests on one.
+    pipelines: BTreeMap<ClientNo, ConnectionNo>,
     /// Whether any operation has been for another table than the default one.
     uses_tables: bool,
     /// The first key of each write to a table, and the tables that may have been dropped.
@@ -117,6 +120,13 @@ impl World {
         })
     }
 
+    /// Adds a simple client that will soon send all its requests on one connection, and so is one caller. It keeps no window.
+    pub fn add_flooder(&mut self, machine: MachineId) -> ClientNo {
+        let client = self.add_client(ClientKind::Simple(machine));
+        self.dial(client, machine, Purpose::Pipeline);
+        client
+    }
+
     /// Begins an operation, which ends within `timeout`. No two puts of one key may carry the same value.
     pub fn submit(&mut self, client: ClientNo, op: Op, timeout: Duration) -> Ticket {
         self.submit_presenting(client, op, Seen::default(), timeout)
@@ -162,7 +172,10 @@ impl World {
                 self.poll_router(client);
             }
             &mut Client::Simple { machine, .. } => {
-                self.dial(client, machine, Purpose::Single(ticket));
+                match self.clients.pipelines.get(&client) {
+                    Some(&connection) => self.hear_simply(connection, ticket, News::Connected),
+                    None => _ = self.dial(client, machine, Purpose::Single(ticket)),
+                }
                 self.agenda.add(deadline, Event::Wake(client));
             }
             Client::Proxy => unreachable!("a proxy has no operations of its own"),
@@ -249,9 +262,11 @@ impl World {
         };
         let timing =
             Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
+        self.clients.history.allow_slow_clocks(self.setup.clock_error);
         let confined = self.confined(&op, &scope);
         let meant = confined.as_ref().unwrap_or(&op);
         match (ending, &self.clients.clients[client.0 as usize]) {
+            (Ending::Ok(outcome), _) if confined.is_some() && self.is_from_format_9(&op, outcome) => {}
             (Ending::Unknown, Client::Smart { .. }) => {
                 // If every machine's clock runs slow, the cluster's falls behind what a client reckons from its last stamp.
                 let lag = (deadline - Time::ZERO).mul_f64(self.setup.clock_error - 1.0);
@@ -264,6 +279,18 @@ impl World {
             ticket,
             Ended { op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
         );
+    }
+
+    /// Whether a group that the upgrade has yet to reach has led a reverse scan a step through the parcel index. Such a page
+    /// says nothing of the default table.
+    fn is_from_format_9(&self, op: &Op, outcome: &Outcome) -> bool {
+        let (Op::Scan(scan), Outcome::Page(page)) = (op, outcome) else { return false };
+        let is_step =
+            |cursor: &[u8]| index_keys().contains(cursor) && scan.to.as_deref().is_none_or(|to| cursor < to);
+        self.setup.format < Format::V10
+            && scan.reverse
+            && page.rows.is_empty()
+            && page.cursor.as_deref().is_some_and(is_step)
     }
 
     /// Returns what an operation on a range means, if that range leaves its table.
@@ -342,6 +369,11 @@ impl World {
             (Purpose::Router(id), Client::Proxy) => self.tell_proxy(client, connection, id, news),
             (Purpose::Router(id), _) => self.tell_router(client, id, news),
             (Purpose::Single(ticket), _) => self.hear_simply(connection, ticket, news),
+            (Purpose::Pipeline, _) => match news {
+                News::Connected => _ = self.clients.pipelines.insert(client, connection),
+                News::Closed => _ = self.clients.pipelines.remove(&client),
+                News::Response(Response { id, .. }) => self.hear_simply(connection, Ticket(id), news),
+            },
         }
     }
 
@@ -376,6 +408,7 @@ impl World {
                         id: ticket.0,
                         group,
                         any_replica,
+                        wants_neighbours: false,
                         caller: None,
                         time_left: None,
                         seen: self.clients.presented.get(&pending.client).cloned().unwrap_or_default(),

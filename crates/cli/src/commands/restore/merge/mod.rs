@@ -16,13 +16,13 @@ use rightlink_client::{Client, Condition, Error, FailureKind};
 use rightlink_protocol::admin::merge::{Mending, MergePage};
 use rightlink_protocol::recovery::merge::{cutoff_after, is_comparable};
 use rightlink_protocol::recovery::{GroupRequest, RecoveryReply};
-use rightlink_protocol::roster::Roster;
+use rightlink_protocol::roster::{Catalogue, Roster};
 use rightlink_tree::{Fences, High, Record, Records, Revision};
 use rightlink_wire::Fill;
 
 pub use self::decide::Choice;
 use self::decide::{Action, Decider, Source, Step};
-pub use self::plan::Plan;
+pub use self::plan::{Plan, is_own, listed_at_risk};
 use super::revisions::Floor;
 use super::{Args, Restore, Tally};
 use crate::archive::layers::divide_records;
@@ -165,7 +165,7 @@ impl<'a> Merge<'a> {
                         }
                     }
                 }
-                report(batch, &mut tally)?;
+                report(batch, self.decider.roster.tables(), &mut tally)?;
                 moved_at = Instant::now();
                 match keys.without(&part).next() {
                     Some(later) if !steps.is_empty() => (low, keys) = (later.low.clone(), later),
@@ -274,7 +274,7 @@ fn take_batch<'a, 'b>(steps: &mut &'a [Step<'b>]) -> &'a [Step<'b>] {
 }
 
 /// Counts the steps that change nothing, and lists those that are in doubt.
-fn report(batch: &[Step], tally: &mut Tally) -> Result {
+fn report(batch: &[Step], tables: &Catalogue, tally: &mut Tally) -> Result {
     for &Step { key, ours, theirs, action, is_changed } in batch {
         match action {
             Action::Mend | Action::Write => {}
@@ -284,7 +284,11 @@ fn report(batch: &[Step], tally: &mut Tally) -> Result {
             Action::List => {
                 tally.in_doubt += 1;
                 let side = if is_changed { "cluster, since the recovery" } else { "cluster" };
-                output::line(describe_doubt(key, [(side, ours), ("backup", theirs.map(|it| it.value))]))?;
+                output::line(describe_doubt(
+                    key,
+                    Some(tables),
+                    [(side, ours), ("backup", theirs.map(|it| it.value))],
+                ))?;
             }
         }
     }

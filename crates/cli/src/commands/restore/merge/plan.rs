@@ -38,12 +38,11 @@ impl Plan {
         roster: &Roster,
         is_merge: bool,
     ) -> Result<Plan> {
-        let is_comparable = [Some(roster.cluster), roster.forked_from()].contains(&Some(origin.cluster));
+        let is_comparable = is_own(origin, roster);
         if !is_merge && !is_comparable {
             return Ok(Plan::default());
         }
-        let listed = roster.ranges_at_risk().iter().chain(roster.recovery().map(|open| &open.at_risk));
-        let mut at_risk = range_set(listed.flat_map(|ranges| &ranges.list));
+        let mut at_risk = listed_at_risk(roster);
         let survey = async |client: &Client, keys: &Fences| rebuilt_among(keys, client, crew).await;
         let rebuilt = match roster.format() >= Format::V10 && at_risk.iter().next().is_some() {
             true => crew.work(std::slice::from_ref(keys), survey)?.remove(0),
@@ -67,6 +66,17 @@ impl Plan {
             is_comparable,
         })
     }
+}
+
+/// Whether the backup is of this cluster's history.
+pub fn is_own(origin: Origin, roster: &Roster) -> bool {
+    [Some(roster.cluster), roster.forked_from()].contains(&Some(origin.cluster))
+}
+
+/// Returns the ranges that the last few recoveries put at risk.
+pub fn listed_at_risk(roster: &Roster) -> RangeSet {
+    let listed = roster.ranges_at_risk().iter().chain(roster.recovery().map(|open| &open.at_risk));
+    range_set(listed.flat_map(|ranges| &ranges.list))
 }
 
 /// Returns the ranges that recoveries have rebuilt, unless this caller may not ask.

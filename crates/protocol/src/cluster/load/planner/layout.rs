@@ -119,6 +119,8 @@ pub struct Group<'a> {
     pub members: Vec<usize>,
     /// How little it is wanted among groups that cost the same: by its fullness, its steal time, and whether its leader is congested.
     pub reluctance: f64,
+    /// See [`Fullness::lead`].
+    pub lead: f64,
     pairs: Vec<usize>,
     /// The shares of steal time that its requests meet, beyond what is harmless.
     steal: f64,
@@ -133,6 +135,11 @@ impl Group<'_> {
     /// Returns the part of its constants that the group pays. It is one unless the group has next to no requests at edges.
     pub fn activity(&self) -> f64 {
         (self.share.edge_rate / BATCHING_BEGINS).clamp(0.0, 1.0)
+    }
+
+    /// Returns whether its edges have a reason to leave that no guess about the machines' speed has given.
+    pub fn must_be_left(&self) -> bool {
+        self.lacks_member || self.is_filled
     }
 
     /// Returns whether this group, which has edges, may take some when all those of `giver` leave.
@@ -186,7 +193,8 @@ impl<'a> Layout<'a> {
         let known = demands
             .chain(reports.idle.iter().map(|&load| (load, None)))
             .filter(|(load, _)| roster.members_of(load.group).contains(&load.leader));
-        let fullness = Fullness::new(known.clone().map(|(load, _)| load), roster, limits);
+        let fullness =
+            Fullness::new(known.clone().map(|(load, _)| load), roster, limits).allowing(reports.allowance);
         let (mut machines, mut pairs, mut hosts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
 
         let mut nodes = BTreeMap::new();
@@ -209,6 +217,7 @@ impl<'a> Layout<'a> {
             let is_idle = |demand: &Demand| !demand.spots.iter().any(|spot| spot.is_edge);
             let steal =
                 (f64::from(load.ext.steal_percent) + f64::from(load.ext.follower_steal_percent)) / 100.0;
+            let is_full = fullness.is_filled(&load, demand.is_some_and(|demand| demand.is_short_of_room));
             Group {
                 id: load.group,
                 demand,
@@ -219,12 +228,13 @@ impl<'a> Layout<'a> {
                 reluctance: f64::from(fullness.relative(&load).ln_1p())
                     + f64::from(load.burden.is_congested)
                     + steal,
+                lead: fullness.lead(&load).into(),
                 steal: (steal - HARMLESS_STEAL).max(0.0),
                 pairs: pairs_of.filter(|(a, b)| a < b).map(|pair| position(&mut pairs, pair)).collect(),
                 is_sound: load.is_sound,
                 lacks_member: demand.map_or(!load.is_sound, |demand| demand.lacks_member),
-                is_full: fullness.is_filled(&load),
-                is_filled: fullness.is_filled(&load)
+                is_full,
+                is_filled: is_full
                     && demand.is_none_or(|demand| is_idle(demand) || has_stayed(demand, reports)),
             }
         };

@@ -7,6 +7,7 @@
 //! Nothing here is logged or needed for safety. Orders are advice, each move is an ordinary handoff or transfer of a lead,
 //! and a new leader of the roster begins afresh. While there is none, everything stays where it is.
 
+pub mod forecast;
 mod layout;
 mod search;
 #[cfg(test)]
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rightlink_tree::GroupId;
 
 use self::layout::Share;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::Message;
 use crate::message::load::{Demand, Load, Orders};
 use crate::roster::Roster;
@@ -52,6 +53,8 @@ pub struct Reports<'a> {
     pub idle: Vec<Load>,
     /// The most that the demands have lately added up to.
     pub peak: Totals,
+    /// See [`Allowance`](super::Allowance).
+    pub allowance: f32,
 }
 
 /// What all the demands add up to.
@@ -97,7 +100,7 @@ pub struct Planner {
 }
 
 impl Planner {
-    pub fn new(env: &Env) -> Planner {
+    pub fn new(env: &Context) -> Planner {
         let plan_at = env.now + REPORTS_ARRIVE * env.limits.balance_window;
         Planner { demands: BTreeMap::new(), history: VecDeque::new(), urgency: 0.0, plan_at }
     }
@@ -110,7 +113,7 @@ impl Planner {
     }
 
     /// Makes a plan if one is due, and sends its orders if they are worth it.
-    pub fn tick(&mut self, env: &mut Env) {
+    pub fn tick(&mut self, env: &mut Network) {
         let (now, window) = (env.now, env.limits.balance_window);
         self.demands.retain(|_, (at, _)| now - *at < DEMAND_LIFE * window);
         // A spot that is on offer is in neither group's demand.
@@ -134,7 +137,9 @@ impl Planner {
         // What an overloaded cluster serves does not show that the peak has passed.
         self.history.push_back((now, if totals.is_overloaded { peak } else { totals }));
         let idle = env.load.loads.iter().filter(|load| !self.demands.contains_key(&load.group)).collect();
-        let plan = search::plan(&Reports { roster: &env.roster, limits: &env.limits, demands, idle, peak });
+        let (roster, limits) = (&env.roster, &env.limits);
+        let allowance = env.load.allowance.bytes(env.clock.read(now), roster, limits);
+        let plan = search::plan(&Reports { roster, limits, demands, idle, peak, allowance });
         self.plan_at = now + (1 + plan.effort / EFFORT_PER_WINDOW) * window;
 
         self.urgency =

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 
 use rightlink_tree::GroupId;
 
-use super::layout::{Layout, Share};
+use super::layout::{Group, Layout, Share};
 use super::{CONVINCING, OVERLOAD_FACTOR, Reports, Totals};
+use crate::Limits;
 use crate::message::load::{Order, SpotDemand};
 
 /// A step must gain this much, and this share of what the giver's leader costs besides.
@@ -31,6 +32,8 @@ const SLIGHT: f64 = 0.1;
 const RECEIVERS: usize = 8;
 /// Makes a group's reluctance decide between receivers whose prices are nearly equal.
 const RELUCTANCE_WEIGHT: f64 = 0.02;
+/// Without this, machines that always cost a little more than others, as for sharing a host, would never get their share of data.
+const LEAD_WEIGHT: f64 = 0.3;
 /// Bounds the time that a plan takes. What is left is found by the next.
 const MOST_CHANGES: u32 = 1_000_000;
 /// Until so many windows after a group's spots have changed, its other requests may be reads that trail behind an edge.
@@ -53,13 +56,43 @@ pub fn plan(reports: &Reports<'_>) -> Plan {
     let mut search = Search::new(reports);
     while search.givers().into_iter().filter(|&giver| search.move_spots(giver)).count() > 0 {}
     search.order_spots();
-    // An election or a copy adds work, so neither is for a cluster that is short of time everywhere.
+    // An election or a copy adds work, so neither is for a cluster that is short of time everywhere. But it only seems so if
+    // the machine that has time leads nothing, as after its return.
     let loads = reports.demands.iter().map(|demand| &demand.load).chain(&reports.idle);
     let has_time = 2 * loads.clone().filter(|load| load.burden.is_congested).count() <= loads.count();
-    if search.plan.orders.is_empty() && has_time {
-        search.givers().into_iter().for_each(|giver| search.move_lead_or_leaves(giver));
+    if search.plan.orders.is_empty() {
+        search.givers().into_iter().for_each(|giver| search.move_lead_or_leaves(giver, has_time));
     }
     Plan { effort: search.layout.changes, ..search.plan }
+}
+
+/// Returns the groups whose busiest edge stays where it is, with the same leader, because it would strain any machine.
+///
+/// Such an edge makes its machine seem slow, and every other a better home. But its clients' backlog takes many times as long
+/// to work off as a move takes to make it, so one move would lead to the next. Lesser edges make way for it instead.
+fn anchors(layout: &Layout<'_>, limits: &Limits) -> Vec<usize> {
+    let rate_of = |group: &Group<'_>| {
+        let demand =
+            group.demand.filter(|it| it.unchanged_for < limits.longest_stay() && !group.must_be_left())?;
+        let spots = || Share::of_spots(demand, 1.0);
+        let edges = spots().filter(|(spot, _)| spot.may_move).map(|(_, share)| share.edge_rate);
+        // These are its late writes, or it has only just come.
+        let fixed: f64 = spots().filter(|(spot, _)| !spot.may_move).map(|(_, share)| share.edge_rate).sum();
+        Some(edges.fold(0.0, f64::max) + fixed).filter(|&rate| rate > limits.most_rate().into())
+    };
+    let groups = &layout.groups;
+    let mut heavy =
+        Vec::from_iter(groups.iter().enumerate().filter_map(|(place, it)| Some((place, rate_of(it)?))));
+    heavy.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let mut anchors = Vec::<usize>::new();
+    for (group, _) in heavy {
+        let shares_a_machine =
+            |&other: &usize| groups[other].members.iter().any(|it| groups[group].members.contains(it));
+        if !anchors.iter().any(shares_a_machine) {
+            anchors.push(group);
+        }
+    }
+    anchors
 }
 
 /// A spot that may be moved. Groups are named by their positions in the layout.
@@ -83,6 +116,7 @@ struct Search<'a> {
     /// The spots that each group may give, the busiest first.
     spots: Vec<Vec<Spot<'a>>>,
     least_gain: f64,
+    anchors: Vec<usize>,
     plan: Plan,
 }
 
@@ -93,7 +127,8 @@ impl<'a> Search<'a> {
         let is_overloaded = Totals::of(&reports.demands).is_overloaded;
         let least_gain = if is_overloaded { LEAST_GAIN_IN_OVERLOAD } else { LEAST_GAIN };
         let least_gain = least_gain * layout.grain;
-        let mut search = Search { reports, layout, spots, least_gain, plan: Plan::default() };
+        let anchors = anchors(&layout, reports.limits);
+        let mut search = Search { reports, layout, spots, least_gain, anchors, plan: Plan::default() };
         for origin in 0..search.spots.len() {
             let (demand, unit) = (search.layout.groups[origin].demand, search.layout.unit);
             let spots = demand.into_iter().flat_map(|demand| Share::of_spots(demand, unit));
@@ -138,7 +173,8 @@ impl<'a> Search<'a> {
         }
         let all = self.spots[giver].iter().fold(Share::default(), |sum, spot| sum + spot.share);
         let mut best = Step { gain: 0.0, places: Vec::new() };
-        for empties in [false, true] {
+        let is_anchor = self.anchors.contains(&giver);
+        for empties in [false, true].into_iter().filter(|&empties| !(empties && is_anchor)) {
             let ranked = self.receivers(giver, all * if empties { 1.0 } else { 0.5 });
             let groups = &self.layout.groups;
             let has_edges = |group: &usize| groups[*group].activity() == 1.0;
@@ -171,8 +207,9 @@ impl<'a> Search<'a> {
         self.layout.add(giver, share * -1.0);
         for group in 0..self.layout.groups.len() {
             if group != giver && self.layout.groups[group].takes_edges {
-                let reluctance = RELUCTANCE_WEIGHT * self.layout.groups[group].reluctance;
-                ranked.push((self.layout.price(group, share) + share.rate * reluctance, group));
+                let Group { reluctance, lead, .. } = self.layout.groups[group];
+                let preference = RELUCTANCE_WEIGHT * reluctance * share.rate + LEAD_WEIGHT * lead;
+                ranked.push((self.layout.price(group, share) + preference, group));
             }
         }
         self.layout.add(giver, share);
@@ -219,23 +256,29 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Relieves the leader of `giver` where no spot can. Writes wait while a lead moves, and a copy costs more still.
-    fn move_lead_or_leaves(&mut self, giver: usize) {
+    /// Relieves the leader of `giver` where no spot can. Writes wait while a lead moves, and a copy costs more still. Unless the
+    /// cluster `has_time`, a lead only goes home.
+    fn move_lead_or_leaves(&mut self, giver: usize, has_time: bool) {
         let (group, limits) = (&self.layout.groups[giver], self.reports.limits);
         let id = group.id;
         if group.demand.is_some_and(|demand| demand.unchanged_for >= TRAIL_WINDOWS * limits.balance_window)
             && self.layout.changes <= MOST_CHANGES
-            && let Some(order) = self.move_lead(giver).or_else(|| self.move_leaves(giver))
+            && let Some(order) =
+                self.move_lead(giver, has_time).or_else(|| has_time.then(|| self.move_leaves(giver))?)
         {
             self.plan.orders.entry(id).or_default().push(order);
         }
     }
 
-    fn move_lead(&mut self, giver: usize) -> Option<Order> {
+    fn move_lead(&mut self, giver: usize, may_leave_home: bool) -> Option<Order> {
         let group = &self.layout.groups[giver];
+        if self.anchors.contains(&giver) {
+            return None;
+        }
         // A lead that is not busy would go home again.
         group.demand.filter(|it| it.load.is_sound && it.load.rate > 2.0 * self.reports.limits.busy_rate())?;
-        let (leader, members) = (group.leader, group.members.clone());
+        let (leader, mut members) = (group.leader, group.members.clone());
+        members.truncate(if may_leave_home { members.len() } else { 1 });
         let gain_of = |member| {
             self.layout.set_leader(giver, member);
             (self.layout.set_leader(giver, leader), member)
@@ -278,7 +321,6 @@ mod tests {
     use rightlink_tree::High;
 
     use super::*;
-    use crate::Limits;
     use crate::cluster::load::tests::{load, roster};
     use crate::message::load::{Demand, Load};
     use crate::roster::{FIRST_GROUP, is_roster_group};
@@ -308,7 +350,9 @@ mod tests {
                 roster.groups.keys().filter(|&&group| group != FIRST_GROUP && !is_roster_group(group));
             let (demands, idle) = (vec![&demand], others.map(|&group| load_of(group, 0.0)).collect());
             let peak = Totals::of(&demands);
-            let orders = plan(&Reports { roster: &roster, limits: &limits, demands, idle, peak }).orders;
+            let orders =
+                plan(&Reports { roster: &roster, limits: &limits, demands, idle, peak, allowance: 0.0 })
+                    .orders;
             let relieves = |order: &Order| matches!(*order, Order::Spot { to, .. } if !roster.members_of(to).contains(&filled));
             assert_eq!(orders.values().flatten().any(relieves), is_short_of_room, "{orders:?}");
         }

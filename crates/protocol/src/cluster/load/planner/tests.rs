@@ -5,12 +5,15 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::High;
+use rightlink_wire::Stamp;
 
 use super::*;
 use crate::MachineId;
+use crate::cluster::load::Allowance;
 use crate::cluster::load::tests::{HOSTS, load, roster, roster_of_shards};
 use crate::message::load::{LoadExt, MachineLoad, Order, SpotDemand};
-use crate::roster::{FIRST_GROUP, is_roster_group};
+use crate::roster::{Applicant, FIRST_GROUP, is_roster_group};
+use crate::{ClockReading, ClusterId, Retention, Start};
 
 const DEPOTS: usize = 200;
 const HOUR: Duration = Duration::from_secs(3600);
@@ -37,6 +40,7 @@ struct Cluster {
     /// What was written and when, oldest first.
     written: VecDeque<(Duration, GroupId, f64)>,
     moves: usize,
+    allowance: Allowance,
 }
 
 struct Group {
@@ -77,6 +81,7 @@ impl Cluster {
             bytes: vec![0.0; machines + 1],
             written: VecDeque::new(),
             moves: 0,
+            allowance: Allowance::default(),
         };
         let weight = |rank: usize| (rank as f32).powf(-0.99);
         let total: f32 = (1..=DEPOTS).map(weight).sum();
@@ -95,6 +100,12 @@ impl Cluster {
             self.rng.choice(self.groups.values_mut()).unwrap().edges.push(edge);
         }
         self
+    }
+
+    fn keep_records_for(&mut self, span: Duration) {
+        let anchor = ClockReading { time_of_day: Default::default(), elapsed: Stamp(0) };
+        let depots = "1-200".parse().unwrap();
+        self.roster.settings.retention = Some(Retention::new(span, depots, anchor));
     }
 
     fn settled(mut self) -> Cluster {
@@ -134,10 +145,10 @@ impl Cluster {
         let follower_steal_percent = followers.map(steal_of).min().unwrap_or(0);
         Demand {
             load: Load {
-                ext: LoadExt { steal_percent: steal_of(&group.leader), follower_steal_percent },
+                ext: LoadExt { steal_percent: steal_of(&group.leader), follower_steal_percent, scale: None },
                 leader: group.leader,
                 has_edges: !spots.is_empty(),
-                burden: MachineLoad { handicap, ..plain.burden },
+                burden: MachineLoad { handicap, growth: rate * BYTES_PER_REQUEST as f32, ..plain.burden },
                 fullest: bytes.fold(0.0, f32::max),
                 is_sound: !lacks_member,
                 ..plain
@@ -161,7 +172,10 @@ impl Cluster {
         let idle = idle.into_iter().map(|id| self.demand(id).load).collect();
         let demands: Vec<&Demand> = demands.iter().collect();
         self.peak = self.peak.max(Totals::of(&demands));
-        let reports = Reports { roster: &self.roster, limits: &self.limits, demands, idle, peak: self.peak };
+        let (roster, limits) = (&self.roster, &self.limits);
+        self.allowance.note(Time::ZERO + self.now, demands.iter().map(|demand| demand.load), roster);
+        let allowance = self.allowance.bytes(Stamp(self.now.as_millis() as u64), roster, limits);
+        let reports = Reports { roster, limits, demands, idle, peak: self.peak, allowance };
         let plan = search::plan(&reports);
         for (&giver, orders) in &plan.orders {
             orders.iter().for_each(|order| self.obey(giver, order));
@@ -182,6 +196,7 @@ impl Cluster {
                 self.group(to).old_reads += rate;
             }
             Order::Lead(member) => self.group(giver).leader = member,
+            Order::DepotEnd { .. } => unreachable!("only a loader's request gives that order"),
         }
     }
 
@@ -396,6 +411,7 @@ fn old_reads_move_a_lead_if_that_helps_and_leaves_otherwise() {
 /// moved a second, both once records had begun to expire. No cold data moves, so the edges alone must keep the disks even.
 fn fullest_disk_and_moves(span: Duration, retention: Duration, step: Duration) -> (f64, f64) {
     let (mut cluster, mut fullest) = (Cluster::new(300, 500_000.0).scattered(), 0.0);
+    cluster.keep_records_for(retention);
     while cluster.now < span {
         cluster.plan();
         cluster.write(step, retention);
@@ -423,14 +439,55 @@ fn disks_stay_even_for_a_month_with_a_retention_of_a_week() {
 #[test]
 fn disks_stay_even_with_a_retention_of_eight_hours() {
     let (fullest, moves_per_second) = fullest_disk_and_moves(24 * HOUR, 8 * HOUR, HOUR / 120);
-    assert!(fullest < 1.2 && moves_per_second < 0.65);
+    assert!(fullest < 1.2 && moves_per_second < 0.5);
+}
+
+/// Returns a cluster of four machines to a host, in three equal zones. Each zone has a copy of every record, so with unequal ones
+/// the disks could not be even.
+fn in_equal_zones(machines: usize, rate: f32) -> Cluster {
+    let applicant = |number: usize| Applicant {
+        address: format!("host-{}:{number}", number / 4).into(),
+        zone: format!("zone-{}", number / 4 % 3),
+        start: Start(number as u64),
+    };
+    let applicants = Vec::from_iter((0..machines).map(applicant));
+    Cluster::of(Roster::found(ClusterId(1), Default::default(), &applicants), rate).scattered()
+}
+
+/// Bug 495. Each move leaves an extent.
+#[test]
+fn the_first_month_leaves_few_extents_and_even_disks() {
+    let mut cluster = in_equal_zones(300, 500_000.0);
+    while cluster.now < 30 * 24 * HOUR {
+        cluster.plan();
+        cluster.write((cluster.now / 100).clamp(Duration::from_secs(10), HOUR / 6), 120 * 24 * HOUR);
+    }
+    let [least, most] =
+        [f64::min, f64::max].map(|pick| cluster.bytes[1..].iter().copied().reduce(pick).unwrap());
+    println!("{} moves; the disks hold from {least:.3e} to {most:.3e} bytes", cluster.moves);
+    assert!(cluster.moves <= 30_000 && most <= 1.1 * least);
 }
 
 #[test]
-#[should_panic(expected = "moves a second")]
-fn known_495_a_retention_of_eight_hours_takes_under_half_a_move_a_second() {
-    let (_, moves_per_second) = fullest_disk_and_moves(24 * HOUR, 8 * HOUR, HOUR / 120);
-    assert!(moves_per_second < 0.5, "{moves_per_second} moves a second");
+fn a_depot_that_would_strain_any_machine_stays_whatever_its_hosts_seem_like() {
+    let mut cluster = Cluster::new(300, 2_500_000.0).settled();
+    let home = |cluster: &Cluster| {
+        let busiest = cluster.active().max_by(|a, b| a.1.rate().total_cmp(&b.1.rate())).unwrap();
+        (busiest.0.to_vec(), busiest.1.leader)
+    };
+    let moves_after = |span, cluster: &mut Cluster| {
+        let before = home(cluster);
+        cluster.steal_percent = before.0.iter().map(|&machine| (machine, 30)).collect();
+        cluster.now += span;
+        cluster.plan();
+        home(cluster) != before
+    };
+    let longest_stay = cluster.limits.longest_stay();
+    assert!(!(0..29).any(|_| moves_after(longest_stay / 30, &mut cluster)));
+    assert!(moves_after(longest_stay, &mut cluster), "it never leaves");
+
+    cluster.dead = vec![home(&cluster).0[1]];
+    assert!(moves_after(Duration::ZERO, &mut cluster), "it stays in a group that lacks a member");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::admin::{AdminReply, Move};
 use crate::base::identity::incarnation::IncarnationDigest;
 use crate::base::ids::HandoffNumber;
 use crate::consensus::Consensus;
-use crate::env::Env;
+use crate::env::{Context, Env, Network};
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::message::load::MoveProposal;
 use crate::ops::{Command, Probe, Proposals};
@@ -119,14 +119,20 @@ impl Giver {
         self.offers.extend(latest.map(Offer::into_accepted));
     }
 
-    pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Env) {
+    pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Context) {
         if let Some(Shipment::Sending(stream)) = self.shipments.get_mut(&(receiver, number)) {
             stream.sender.handle_pull(pull, env.now);
         }
     }
 
     /// Abandons `stream` if it is still being sent. The next poll opens another for the same handoff.
-    pub fn start_over(&mut self, receiver: GroupId, number: HandoffNumber, stream: StreamId, env: &mut Env) {
+    pub fn start_over(
+        &mut self,
+        receiver: GroupId,
+        number: HandoffNumber,
+        stream: StreamId,
+        env: &mut Network,
+    ) {
         let key = (receiver, number);
         if matches!(self.shipments.get(&key), Some(Shipment::Sending(open)) if open.sender.stream() == stream)
         {
@@ -161,7 +167,7 @@ impl Giver {
         state: &GroupState,
         incarnations: IncarnationDigest,
         proposals: &mut Proposals,
-        env: &Env,
+        env: &Context,
     ) {
         let gives = !self.offers.is_empty() || !state.ledger.handoffs.outgoing().is_empty();
         match self.dating {
@@ -211,7 +217,7 @@ impl Giver {
 
 impl PayloadStream {
     /// Opens a stream whose first piece is of the full size, because requests are waiting for the run.
-    fn new(outgoing: &Outgoing, env: &mut Env) -> PayloadStream {
+    fn new(outgoing: &Outgoing, env: &mut Network) -> PayloadStream {
         let sender = Sender::new(env.limits.piece_bytes, env.now, &mut env.rng);
         let cursor = PayloadCursor::NodesFrom(outgoing.forwarding.fences.low.clone());
         PayloadStream { sender, cursor, sent_at: None }

@@ -32,7 +32,7 @@ pub use self::payload::{PayloadItem, take_piece};
 pub use self::receiver::Receiver;
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Network, Storage};
 use crate::message::Message;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::Applied;
@@ -59,7 +59,7 @@ impl Run {
     }
 
     /// One node may always move, however large. The leaves that have yet to be cut at the run's ends do not count.
-    pub(super) fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
+    pub fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
         let mut total = 0;
         let whole =
             nodes.overlapping(self.level, &self.fences).filter(|node| self.fences.encloses(node.fences()));
@@ -86,14 +86,14 @@ impl Run {
     }
 
     /// Brings the run's leaves into memory, and says whether they all are.
-    pub fn load(&self, nodes: &mut Nodes, env: &mut Env) -> bool {
+    pub fn load(&self, nodes: &mut Nodes, storage: &mut Storage) -> bool {
         let unread = nodes
             .overlapping(self.level, &self.fences)
             .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
         let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
         let mut fetch = |low| {
             nodes
-                .fetch(Point::At(low), &mut env.storage.pages, &mut env.storage.cache)
+                .fetch(Point::At(low), &mut storage.pages, &mut storage.cache)
                 .is_some_and(|(_, read)| read.is_ok())
         };
         lows.iter().filter(|low| !fetch(low)).count() == 0
@@ -161,6 +161,6 @@ pub(crate) fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl F
     }
 }
 
-pub fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
+pub fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Network) -> bool {
     env.send_to_leader(to, Message::Handoff { from, to, message })
 }

@@ -9,7 +9,7 @@ use rightlink_tree::{GroupId, Level, Point};
 use super::offer::{MOST_IN_TRANSIT, OFFER_LIFE, READY_LIFE};
 use crate::base::ids::HandoffNumber;
 use crate::base::planted::planted;
-use crate::env::Env;
+use crate::env::{Context, Network};
 use crate::message::Message;
 use crate::message::leaves::{HandoffMessage, Run};
 use crate::ops::{Command, Probe, Proposals};
@@ -62,7 +62,13 @@ impl Receiver {
 
     /// A giver cannot take back what it has let go of, and nothing short of a commit shows that this group could take
     /// it over: disks that hung while they were idle look sound. So `Ready` waits for one.
-    pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), proposals: &mut Proposals, env: &Env) {
+    pub fn accept(
+        &mut self,
+        run: Run,
+        giver: (MachineId, GroupId),
+        proposals: &mut Proposals,
+        env: &Context,
+    ) {
         self.accepted.push(Acceptance { run, giver, probe: proposals.probe(), until: env.now + OFFER_LIFE });
     }
 
@@ -74,7 +80,7 @@ impl Receiver {
         piece: Piece,
         state: &GroupState,
         proposals: &mut Proposals,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         let taken = state.ledger.handoffs.taken_from(giver);
         let fresh = Arrivals { sender, proposed: taken, stream: None, owes_receipt: false };
@@ -102,7 +108,7 @@ impl Receiver {
         }
     }
 
-    pub fn poll(&mut self, state: &GroupState, proposals: &Proposals, env: &mut Env) {
+    pub fn poll(&mut self, state: &GroupState, proposals: &Proposals, env: &mut Network) {
         self.accepted.retain(|acceptance| env.now < acceptance.until);
         let proven = self.accepted.extract_if(.., |acceptance| proposals.has_applied(acceptance.probe));
         for Acceptance { run, giver, .. } in proven {
@@ -134,7 +140,7 @@ impl Arrivals {
         number: HandoffNumber,
         piece: Piece,
         proposals: &mut Proposals,
-        env: &mut Env,
+        env: &mut Network,
     ) {
         if !self.is_receiving(&piece) {
             self.stream = Some(transfer::Receiver::new(env.limits.piece_bytes, env.now));
@@ -149,7 +155,7 @@ impl Arrivals {
     }
 
     /// Sends the receipt once all that was proposed has been taken, and pulls the next piece if the log keeps up.
-    fn poll(&mut self, giver: GroupId, state: &GroupState, env: &mut Env) {
+    fn poll(&mut self, giver: GroupId, state: &GroupState, env: &mut Network) {
         let taken = state.ledger.handoffs.taken_from(giver);
         if taken >= self.proposed && std::mem::take(&mut self.owes_receipt) {
             reply((self.sender, giver), state.group(), HandoffMessage::Taken(taken), env);
@@ -166,6 +172,6 @@ impl Arrivals {
     }
 }
 
-fn reply((machine, giver): (MachineId, GroupId), group: GroupId, message: HandoffMessage, env: &mut Env) {
+fn reply((machine, giver): (MachineId, GroupId), group: GroupId, message: HandoffMessage, env: &mut Network) {
     env.send(machine, Message::Handoff { from: group, to: giver, message });
 }

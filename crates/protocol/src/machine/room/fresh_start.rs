@@ -1,0 +1,59 @@
+//! Freeing a full disk whose records have been deleted, although it has no room for the writes that came before the delete.
+//!
+//! A copy is staged beside the replica that it replaces, so such a follower could never catch up. It drops one replica instead, and
+//! copies it again as a new disk would. That gives up a vote for a while, so it is done only if it is sure to help.
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use super::compression;
+use crate::env::Env;
+use crate::machine::replicas::Replicas;
+use crate::replica::Replica;
+use crate::storage::{DiskSpace, STORE_RESERVE_BYTES};
+use crate::{Format, Time};
+
+/// The log, or a copy that fits, is given this long to bring the news of a delete.
+const PATIENCE: Duration = Duration::from_secs(5);
+const LONGEST_WRITE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct FreshStart {
+    chosen: Option<(GroupId, Time)>,
+}
+
+impl FreshStart {
+    /// Returns the group whose replica should be dropped and copied again now, if any should.
+    pub fn tick(&mut self, replicas: &Replicas, env: &Env) -> Option<GroupId> {
+        let since =
+            |group| self.chosen.filter(|&(chosen, _)| chosen == group).map_or(env.now, |(_, since)| since);
+        self.chosen = choose(replicas, env).map(|group| (group, since(group)));
+        self.chosen.filter(|&(_, since)| env.now - since >= PATIENCE).map(|(group, _)| group)
+    }
+}
+
+/// Returns the replica that would shrink most, if the disk would have room once all had caught up.
+fn choose(replicas: &Replicas, env: &Env) -> Option<GroupId> {
+    // A leader of an earlier release would go on counting what the dropped replica had acknowledged.
+    let DiskSpace { used, shortfall, total, .. } =
+        env.health.space.filter(|_| env.health.disk_full && env.format() >= Format::V10)?;
+    // Another program that has filled the disk may take the freed room too, and the replica would then stay empty.
+    if used * (env.roster.shards_of(env.me).count() as u64) < total / 4 * 3 {
+        return None;
+    }
+    // Nothing is freed until a checkpoint has recorded it, which needs a store that works and still has its reserve.
+    let needed = env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 2;
+    let lacks_room = env.storage.log.room.store_bytes().is_some_and(|room| room < needed);
+    if lacks_room || env.storage.pages.store_stall(env.now) > LONGEST_WRITE {
+        return None;
+    }
+    let shrinkage = |replica: &Replica| {
+        let own = replica.core().state.nodes.total().bytes as i64;
+        own - replica.bytes_of_leader(env).map_or(own, |bytes| bytes as i64)
+    };
+    let freed = replicas.active().map(shrinkage).sum::<i64>() as f64 * compression(replicas, env);
+    let candidates = replicas.active().filter(|replica| shrinkage(replica) > 0 && replica.is_expendable(env));
+    let chosen = candidates.max_by_key(|replica| shrinkage(replica)).filter(|_| freed > shortfall as f64)?;
+    Some(chosen.core().state.group())
+}

@@ -1,0 +1,150 @@
+//! More lookups by parcel than a cluster can serve, beside the scanners' own requests.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::roster::Settings;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Costs, Ended, Setup, World};
+use rightlink_wire::{Op, Outcome, Where, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+const PARCELS: u32 = 200;
+const SCANS_A_PARCEL: u32 = 5;
+const SCANNERS_RATE: u32 = 300;
+
+/// The cores have time for about 500 lookups a second. They serve none of 6,000, and hold inserts up for seconds (bug 680).
+#[test]
+#[should_panic(expected = "the scanners suffered")]
+fn known_680_a_flood_of_lookups_is_shed_and_spares_the_scanners() {
+    flood_with_lookups().unwrap();
+}
+
+fn flood_with_lookups() -> Result<(), Violation> {
+    for max_staleness in [Duration::ZERO, 100 * SECOND] {
+        let costs = Some(Costs { queue_limit: 65_536, ..Costs::on_cores(2) });
+        let setup = Setup { costs, ..Setup::default() };
+        let mut traffic = Traffic::new(setup, 8, max_staleness)?;
+        let [onset, flood] = [traffic.offer(6000, 6)?, traffic.offer(6000, 4)?];
+        let [ebb, after] = [traffic.offer(50, 6)?, traffic.offer(50, 2)?];
+        for report in [&onset, &flood, &ebb, &after] {
+            assert!(
+                report.scanners_failed == 0 && report.scanners_p99 < SECOND,
+                "the scanners suffered: {report:?}"
+            );
+        }
+        assert!(flood.whole > 4 * 300 && flood.failed > 4 * 4000, "{flood:?}");
+        assert!(flood.median_failure < SECOND / 2, "{flood:?}");
+        assert!(after.failed == 0 && after.whole > 50, "{after:?}");
+        traffic.world.check_history()?;
+    }
+    Ok(())
+}
+
+/// Each search takes two round trips of 80 ms, with no queue anywhere. A window that took that for one would serve 50 a second.
+#[test]
+fn long_links_are_not_taken_for_an_overload() -> Result<(), Violation> {
+    let setup = Setup { latency: Duration::from_millis(40), ..Setup::default() };
+    let mut traffic = Traffic::new(setup, 1, 100 * SECOND)?;
+    let [first, later] = [traffic.offer(500, 4)?, traffic.offer(500, 2)?];
+    assert!(first.failed + later.failed == 0 && later.whole > 2 * 450, "{first:?} {later:?}");
+    traffic.world.check_history()
+}
+
+/// Twelve machines with an index of a few parcels, and their clients.
+struct Traffic {
+    world: World,
+    scanner: ClientNo,
+    trackers: Vec<ClientNo>,
+    /// What each lookup has besides its parcel.
+    request: Where,
+    scans: u32,
+    rng: Rng,
+}
+
+/// What became of the operations that ended in one period.
+#[derive(Debug)]
+struct Report {
+    scanners_failed: usize,
+    scanners_p99: Duration,
+    /// The lookups that were answered with no gap, those that were not answered, and how long the latter took.
+    whole: usize,
+    failed: usize,
+    median_failure: Duration,
+}
+
+impl Traffic {
+    fn new(setup: Setup, trackers: usize, max_staleness: Duration) -> Result<Traffic, Violation> {
+        let (settings, rng) =
+            (Settings { leaf_records: 64, ..Settings::default() }, Rng::with_seed(setup.seed));
+        let mut world = World::new(Setup { machines: 12, settings, ..setup });
+        world.await_groups()?;
+        world.ask(world.machines()[0], &AdminRequest::Set(Setting::ParcelIndex(true)))?;
+        let mut add_client = || world.add_client(ClientKind::Smart(world.machines()));
+        let (scanner, trackers) = (add_client(), (0..trackers).map(|_| add_client()).collect());
+        let request = Where { max_staleness, ..Where::default() };
+        let mut traffic = Traffic { world, scanner, trackers, request, scans: 0, rng };
+        while traffic.scans < 2 * PARCELS * SCANS_A_PARCEL {
+            traffic.offer(0, 1)?;
+        }
+        Ok(traffic)
+    }
+
+    /// Offers `rate` lookups a second beside the inserts.
+    fn offer(&mut self, rate: u32, seconds: u32) -> Result<Report, Violation> {
+        let (total, mut ended) = (rate + SCANNERS_RATE, Vec::new());
+        for _ in 0..seconds * total {
+            if self.rng.u32(..total) < rate {
+                self.look_up()
+            } else {
+                self.insert()
+            }
+            self.world.run_for(SECOND / total)?;
+            for end in self.world.take_all_ended() {
+                if let Ok(Outcome::Whereabouts(page)) = &end.result
+                    && page.terms != 0
+                {
+                    self.request.known_terms = page.terms;
+                }
+                ended.push(end);
+            }
+        }
+        ended.sort_by_key(|end| end.took);
+        let (lookups, inserts): (Vec<_>, Vec<_>) =
+            ended.iter().partition(|end| matches!(end.op, Op::Where(_)));
+        let failed = Vec::from_iter(lookups.iter().filter(|end| end.result.is_err()));
+        let is_whole =
+            |end: &&&Ended| matches!(&end.result, Ok(Outcome::Whereabouts(page)) if page.gap.is_none());
+        Ok(Report {
+            scanners_failed: inserts.iter().filter(|end| end.result.is_err()).count(),
+            scanners_p99: inserts.get(inserts.len() * 99 / 100).map_or(TIMEOUT, |end| end.took),
+            whole: lookups.iter().filter(is_whole).count(),
+            failed: failed.len(),
+            median_failure: failed.get(failed.len() / 2).map_or(Duration::ZERO, |end| end.took),
+        })
+    }
+
+    fn look_up(&mut self) {
+        let request = Where { parcel: parcel(self.rng.u32(..PARCELS)), ..self.request.clone() };
+        let tracker = self.trackers[self.rng.usize(..self.trackers.len())];
+        self.world.submit(tracker, Op::Where(Box::new(request)), TIMEOUT);
+    }
+
+    /// The first scans are those of the parcels that are looked up.
+    fn insert(&mut self) {
+        let (depot, micros) = (self.scans % 21, u64::from(self.scans));
+        let number = if self.scans < PARCELS * SCANS_A_PARCEL { self.scans % PARCELS } else { self.scans };
+        let key = [&depot.to_be_bytes()[..], &micros.to_be_bytes(), &parcel(number)].concat().into();
+        let write = Write::Put { key, value: "belt 4".into() };
+        self.world.submit(self.scanner, Op::Write { id: None, write }, TIMEOUT);
+        self.scans += 1;
+    }
+}
+
+/// Returns ids that are in no order.
+fn parcel(number: u32) -> Bytes {
+    format!("{:08x}", number.wrapping_mul(0x9e37_79b9)).into()
+}
