@@ -76,7 +76,7 @@ fn is_serving(census: &Census, expected: &[Address]) -> bool {
 fn is_caught_up(census: &Census) -> bool {
     // A machine can stand in for another only once the roster has its capacity.
     let is_measured = |status: &MachineStatus| {
-        census.roster.format() < Format::V10 || census.roster.machines[&status.machine].ext.capacity.is_some()
+        census.roster.format() < Format::V11 || census.roster.machines[&status.machine].ext.capacity.is_some()
     };
     census.up().all(is_measured)
         && census.groups().iter().all(|group| {

@@ -8,7 +8,7 @@ pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 /// All that machines encode for each other, for operators' tools and for their disks.
 ///
 /// `writes` is what a tool, a proxy or a machine without a cluster states. A member states the format of its directory.
-pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 7, newest: 10 } };
+pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 7, newest: 11 } };
 
 /// The formats of the single files and records in a directory that this release accepts as a whole. Earlier builds of format 7
 /// upgraded directories of format 6, and rewrote only what changed. Every index also has a header of format 6.

@@ -48,15 +48,15 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     let refusal = ask(UpgradeRequest::Activate(Format::V10)).await.unwrap_err();
     assert!(refusal.reason().contains("has not sealed"), "{refusal}");
     ask(UpgradeRequest::Seal(Format::V10)).await.unwrap();
-    assert_eq!(formats_on_disk(&cluster)[0], 10);
-    until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [10; 4]).await;
+    assert_eq!(formats_on_disk(&cluster)[0], 11);
+    until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [11; 4]).await;
     assert_outlasts_a_crash(&cluster, 9, false);
     assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
     assert!(cluster.run("status").succeeds().contains("! An upgrade has not been finished"));
 
     cluster.run("upgrade finalize --yes").succeeds();
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
-    assert!(cluster.run("upgrade finalize").stderr.contains("in format 10 already"));
+    assert!(cluster.run("upgrade finalize").stderr.contains("in format 11 already"));
     assert_outlasts_a_crash(&cluster, 10, false);
     let put = format!("put --hex {old} 00 --if-revision {}", revision.as_str().unwrap());
     cluster.run(&put).succeeds();

@@ -173,15 +173,15 @@ pub enum AdminRequest {
     /// Any machine will do. Needs format 10.
     Unindex(Key),
     /// A bulk load has ended, and the right edges of its depots are to be spread by their sizes. It is `Done` once they have moved,
-    /// or after a second or two. Any machine will do. It does nothing before format 10.
+    /// or after a second or two. Any machine will do. It does nothing before format 11.
     PlaceEdges(Vec<LoadedDepot>),
-    /// Gives an idle log something to sync, so that the machine's status soon shows whether its disk has hung. Needs format 10.
+    /// Gives an idle log something to sync, so that the machine's status soon shows whether its disk has hung. Needs format 11.
     TryDisk,
-    /// The roster, for a machine that has restarted. It fails as busy while that machine's removal is not on the disk. Needs format 10.
+    /// The roster, for a machine that has restarted. It fails as busy while that machine's removal is not on the disk. Needs format 11.
     RosterFor(MachineId),
     /// Whether this cluster is the primary, by this machine's copy of the roster. Any machine will do, and any role may ask.
     Site,
-    /// Changes the site's state, if this is still its turn. Any machine will do. This and the next need format 10.
+    /// Changes the site's state, if this is still its turn. Any machine will do. This and the next need format 11.
     ChangeSite(Turn, Box<crate::roster::SiteChange>),
     /// Opens a snapshot of the present records of these keys, even in a standby, once their groups have logged this turn. It is
     /// answered with [`Outcome::Snapshots`]. Any machine will do.

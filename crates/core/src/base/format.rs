@@ -14,6 +14,7 @@ pub enum Format {
     V8,
     V9,
     V10,
+    V11,
 }
 
 impl Format {
@@ -21,7 +22,7 @@ impl Format {
     pub const OLDEST: Format = Format::V7;
     /// The oldest in which a cluster can run this release. Its disks may still hold the bytes and log entries of earlier ones.
     pub const OLDEST_SERVED: Format = Format::V9;
-    pub const NEWEST: Format = Format::V10;
+    pub const NEWEST: Format = Format::V11;
 
     /// Returns the number by which greetings, files and operators know the format.
     pub const fn number(self) -> u32 {
@@ -30,7 +31,9 @@ impl Format {
 
     /// Returns the format with this number, if this release knows it.
     pub fn numbered(number: u32) -> Option<Format> {
-        [Format::V7, Format::V8, Format::V9, Format::V10].into_iter().find(|format| format.number() == number)
+        [Format::V7, Format::V8, Format::V9, Format::V10, Format::V11]
+            .into_iter()
+            .find(|format| format.number() == number)
     }
 
     /// Fails if a cluster of this format cannot run this release.

@@ -1,4 +1,4 @@
-//! How much each machine can hold, and how much each group takes. Both are reported from format 10 on.
+//! How much each machine can hold, and how much each group takes. Both are reported from format 11 on.
 //!
 //! The planner gives no machine a replica that would not fit, and gives seats in proportion to the disks. Between
 //! groups, data is balanced by [`Roster::scale_of`], which evens out what whole seats cannot.

@@ -107,9 +107,9 @@ pub enum Change {
     Hold(String, Hold),
     /// From the leader of a retiring group: it has a partition that is too large to move. Needs format 10.
     Stays(GroupId),
-    /// From a machine whose capacity, or the size of a group that it leads, is not as listed. Needs format 10.
+    /// From a machine whose capacity, or the size of a group that it leads, is not as listed. Needs format 11.
     Measure(MachineId, Measurements),
-    /// From an operator, a follower or a backup, which has seen this turn. Needs format 10.
+    /// From an operator, a follower or a backup, which has seen this turn. Needs format 11.
     Site(rightlink_wire::Turn, Box<super::SiteChange>),
 }
 
@@ -202,7 +202,7 @@ impl Roster {
                 }
             }
             Change::Measure(machine, measurements) => {
-                self.require(Format::V10, "a machine's capacity")?;
+                self.require(Format::V11, "a machine's capacity")?;
                 self.note_sizes(machine, measurements)
             }
             Change::Stays(group) => drain::keep_group(self, group),

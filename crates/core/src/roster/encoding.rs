@@ -29,7 +29,7 @@ extension! {
         1 => pub first_format: Format,
         /// It was to retire, but has a partition that is too large to move. It is not chosen again.
         72 => pub stays: bool,
-        /// What one replica takes at most, as its leader last reported. Needs format 10.
+        /// What one replica takes at most, as its leader last reported. Needs format 11.
         110 => pub size: Size,
     }
 }

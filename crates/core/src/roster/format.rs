@@ -37,7 +37,7 @@ impl Roster {
             // In format 8 an index could lose entries unnoticed.
             self.rebuild_parcel_index(self.parcel_index());
         }
-        if format >= Format::V10 {
+        if before < Format::V10 && format >= Format::V10 {
             self.forget_laggards();
             self.ext.salvages = Default::default();
         }

@@ -213,13 +213,13 @@ pub struct MachineEntry {
 extension! {
     #[derive(Eq)]
     pub struct MachineEntryExt for MachineEntry {
-        /// What its replicas may take together, once it has said. Needs format 10.
+        /// What its replicas may take together, once it has said. Needs format 11.
         110 => pub capacity: Option<Size>,
     }
 }
 
 /// Whether a machine could hold another replica, by its own account. The first two variants are encoded as `false` and
-/// `true` are, so rosters that were written with a flag can be read. From format 10 on, it says only whether its disk is full,
+/// `true` are, so rosters that were written with a flag can be read. From format 11 on, it says only whether its disk is full,
 /// and the planner judges the rest by its [capacity](MachineEntryExt::capacity).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Room {

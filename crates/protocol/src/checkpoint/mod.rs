@@ -115,7 +115,7 @@ pub enum Row<'a> {
     },
     /// See [`LogRecord::TrailLost`](crate::persist::LogRecord::TrailLost).
     TrailLost(bool),
-    /// A part of a group's [redo log](crate::state::leaves::redo), which is never empty. It needs format 10.
+    /// A part of a group's [redo log](crate::state::leaves::redo), which is never empty. It needs format 11.
     Redo {
         group: GroupId,
         batches: Cow<'a, RedoBatches>,

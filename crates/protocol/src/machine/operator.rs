@@ -335,7 +335,7 @@ impl Machine {
                 "name at most {MOST_LOADED_DEPOTS} depots, each by one of its keys"
             )));
         }
-        if self.env.format() < Format::V10
+        if self.env.format() < Format::V11
             || self.env.is_held(Chore::Moves)
             || self.env.is_held(Chore::Balance)
         {

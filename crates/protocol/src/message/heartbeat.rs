@@ -71,7 +71,7 @@ extension! {
         79 => pub lags_in_layouts: bool,
         /// It [needs a pause](crate::replica::overload::background) in the entries of the parcel index.
         94 => pub needs_pause: bool,
-        /// Clients' requests wait for its machine's thread. It needs format 10.
+        /// Clients' requests wait for its machine's thread. It needs format 11.
         96 => pub is_queueing: bool,
         /// How often its log has gone on by an operator's word, or zero if it has lost data.
         99 => pub leaps_logged: u64,

@@ -85,7 +85,7 @@ extension! {
         /// is in touch. Every request waits for both.
         1 => pub steal_percent: u8,
         2 => pub follower_steal_percent: u8,
-        /// The scale of the members that have the smallest disks, unless those are of the usual size. Needs format 10.
+        /// The scale of the members that have the smallest disks, unless those are of the usual size. Needs format 11.
         110 => pub scale: Option<f32>,
     }
 }
@@ -164,7 +164,7 @@ pub enum Order {
     },
     Lead(MachineId),
     /// Gives up to so many of the last bytes of the depot whose bulk load ended at this key, unless it has been written since.
-    /// Needs format 10.
+    /// Needs format 11.
     DepotEnd {
         last_key: Key,
         bytes: u32,
@@ -199,7 +199,7 @@ pub enum Reason {
     Trickle,
     /// The planner has ordered the move of an edge.
     Edge,
-    /// A bulk load has ended, and the edge is placed before its scanners arrive. Needs format 10.
+    /// A bulk load has ended, and the edge is placed before its scanners arrive. Needs format 11.
     Placed,
 }
 

@@ -20,6 +20,8 @@ pub struct OldProxyWatch {
     naming: Arc<Naming>,
     format: StatedFormat,
     party: Party,
+    /// The newest format that its greeting says that it reads.
+    reads: u32,
 }
 
 impl OldProxyWatch {
@@ -30,15 +32,16 @@ impl OldProxyWatch {
         format: &StatedFormat,
         party: &Party,
     ) -> Option<Box<Self>> {
-        let is_current = hello.format.is_some_and(|format| format.reads.contains(Format::NEWEST.number()));
-        (!is_current)
-            .then(|| Box::new(Self { naming: naming.clone(), format: format.clone(), party: party.clone() }))
+        let reads = hello.format.map_or(0, |format| format.reads.newest);
+        (reads < Format::NEWEST.number()).then(|| {
+            Box::new(Self { naming: naming.clone(), format: format.clone(), party: party.clone(), reads })
+        })
     }
 
     pub fn admit(&self, op: &Op) -> Result<(), Failure> {
         let Op::Admin(request) = op else { return Ok(()) };
         let Ok(AdminRequest::Revocations { .. }) = codec::decode(request) else { return Ok(()) };
-        if self.format.get() == Format::NEWEST {
+        if self.format.get().number() > self.reads.max(Format::OLDEST_SERVED.number()) {
             return Err(Failure::new(
                 FailureKind::Denied,
                 "this proxy runs an earlier release, and must be upgraded",

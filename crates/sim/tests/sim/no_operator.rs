@@ -305,7 +305,7 @@ fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) 
     Ok(())
 }
 
-/// In format 9 a seed is asked as an operator would ask it, so it answers without waiting for its disk.
+/// Before format 11 a seed is asked as an operator would ask it, so it answers without waiting for its disk.
 #[test]
 fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed() -> Result {
     cut_power_as_it_leaves(hear_of_removal_from_a_seed)
@@ -317,8 +317,8 @@ fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed_and_restarted() -
     cut_power_as_it_leaves(|world, rng| {
         let drained = hear_of_removal_from_a_seed(world, rng)?;
         world.run_for(SECOND / 10)?;
-        // From format 10 on, it need not wait for a member, and may have left by now.
-        if world.setup().format < Format::V10 || world.machines().contains(&drained) {
+        // From format 11 on, it need not wait for a member, and may have left by now.
+        if world.setup().format < Format::V11 || world.machines().contains(&drained) {
             world.inject(Fault::Crash(drained, Crash::Kill))?;
             world.inject(Fault::Restart(drained))?;
             assert!(world.machine(drained).unwrap().roster().has_removed_machine(drained));

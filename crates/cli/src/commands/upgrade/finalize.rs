@@ -40,6 +40,8 @@ pub async fn run(target: &Target, fleet: &Fleet, survey: Survey, args: Args) -> 
     })?;
     if survey.roster.format() < FORMAT {
         check_callers(fleet, &survey, args.shut_out_callers).await?;
+    }
+    if survey.roster.format() < Format::V10 {
         let agreement = clocks::require_agreement(&survey.roster, fleet, clocks::LONGEST_WAIT).await;
         agreement.map_err(|failure| failure.and("Nothing was changed."))?;
         reserved::require_vacant(target, false)
@@ -93,7 +95,7 @@ async fn finish(target: &Target, fleet: &Fleet, mut survey: Survey) -> std::resu
                 "some machines or groups have yet to follow the roster. See `rightlink status`.".into()
             );
         }
-        if survey.roster.format() < FORMAT && survey.members.iter().all(|member| member.is_sealed()) {
+        if survey.roster.format() < Format::V10 && survey.members.iter().all(|member| member.is_sealed()) {
             reserved::require_vacant(target, true).await.map_err(|failure| failure.message)?;
         }
         step(fleet, &survey).await.map_err(|error| format!("{}.", error.reason()))?;

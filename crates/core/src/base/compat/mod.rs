@@ -18,7 +18,8 @@ use serde::Serialize;
 use super::format::Format;
 
 /// The released formats that are still served, and the types of each with their fields or variants.
-pub const RELEASED: [(Format, &str); 1] = [(Format::V9, include_str!("format-9.txt"))];
+pub const RELEASED: [(Format, &str); 2] =
+    [(Format::V9, include_str!("format-9.txt")), (Format::V10, include_str!("format-10.txt"))];
 
 const _: () = assert!(
     RELEASED.len() >= Format::NEWEST as usize - Format::OLDEST_SERVED as usize,

@@ -75,7 +75,7 @@ impl Machine {
         self.held.percent_of(self.capacity).larger_part()
     }
 
-    /// If it has said in format 9 that it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
+    /// If it has said before format 11 that it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
     /// still to come is taken to be as large as its average one.
     fn percent_used_with_another(&self) -> Option<u64> {
         let Room::LittleMemory { percent_used } = self.room else { return None };
@@ -115,7 +115,7 @@ impl<'a> Layout<'a> {
                     is_first_shard,
                     is_usable,
                     room: entry.room,
-                    // One that has yet to report takes only empty groups. Before format 10, all count as empty.
+                    // One that has yet to report takes only empty groups. Before format 11, all count as empty.
                     capacity: entry.ext.capacity.unwrap_or_default(),
                     held: Size::default(),
                     groups: Vec::new(),

@@ -8,7 +8,7 @@
 //! records, so it has the roster list it among the [keepers](crate::roster::Roster::keepers), where `status` finds it.
 //!
 //! Nor may it leave before some member's disk has its removal, or a cluster that restarts would wait for it. A peer
-//! [holds the roster back](Gossiper::may_send_roster) until then, and from format 10 on so does a seed. In format 9, a machine
+//! [holds the roster back](Gossiper::may_send_roster) until then, and from format 11 on so does a seed. Before that, a machine
 //! that has the news from a seed, or from its own disk, stays until a member has sent it the same roster.
 //!
 //! Nobody calls a machine that has said farewell. So it says that only once its next start would finish the erasure unasked.
@@ -63,7 +63,7 @@ pub struct Departure {
 impl Departure {
     /// Notes that the roster may have come by way of a seed.
     pub fn doubt_removal(&mut self, env: &Context) {
-        self.awaits_member |= env.format() < Format::V10 && env.roster.untold.contains_key(&env.me);
+        self.awaits_member |= env.format() < Format::V11 && env.roster.untold.contains_key(&env.me);
     }
 
     /// Notes that a peer has sent this edition of the roster, which the machine has adopted if it could.

@@ -186,7 +186,7 @@ impl Machine {
 
     /// Returns the request by which a seed must be asked for its roster. Only a sealed machine knows that the seed can read the newer.
     pub fn question_for_seeds(&self) -> AdminRequest {
-        if self.directory_format() >= Format::V10 {
+        if self.directory_format() >= Format::V11 {
             AdminRequest::RosterFor(self.env.me)
         } else {
             AdminRequest::Roster

@@ -37,7 +37,7 @@ impl FreshStart {
 fn choose(replicas: &Replicas, env: &Env) -> Option<GroupId> {
     // A leader of an earlier release would go on counting what the dropped replica had acknowledged.
     let DiskSpace { used, shortfall, total, .. } =
-        env.health.space.filter(|_| env.health.disk_full && env.format() >= Format::V10)?;
+        env.health.space.filter(|_| env.health.disk_full && env.format() >= Format::V11)?;
     // Another program that has filled the disk may take the freed room too, and the replica would then stay empty.
     if used * (env.roster.shards_of(env.me).count() as u64) < total / 4 * 3 {
         return None;

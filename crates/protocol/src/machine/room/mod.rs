@@ -1,6 +1,6 @@
 //! What a machine tells the roster of its room, and of the sizes of the groups that it leads.
 
-mod format_9;
+mod estimate;
 mod fresh_start;
 
 pub use self::fresh_start::FreshStart;
@@ -14,13 +14,13 @@ use crate::roster::{Measurements, Room, Size, is_roster_group};
 const UNKNOWN_DISK_BYTES: u64 = 1 << 40;
 
 #[derive(Default)]
-pub struct RoomJudge(format_9::Estimate);
+pub struct RoomJudge(estimate::Estimate);
 
 impl RoomJudge {
     /// Returns what the roster should list in place of `listed`.
     pub fn judge(&mut self, listed: Room, replicas: &Replicas, env: &Env) -> Room {
         match env.health.disk_full {
-            _ if env.format() < Format::V10 => self.0.room(listed, replicas, env),
+            _ if env.format() < Format::V11 => self.0.room(listed, replicas, env),
             true => Room::LittleDisk,
             false => Room::Enough,
         }
@@ -32,7 +32,7 @@ impl RoomJudge {
 /// The capacity is what the replicas take now and could still get, so it allows for other programs' files. The shards of a
 /// node have equal parts of its free space.
 pub fn news(replicas: &Replicas, env: &Env) -> Option<Measurements> {
-    if env.format() < Format::V10 {
+    if env.format() < Format::V11 {
         return None;
     }
     // In a cluster whose disks have no known size, only memory can run short.

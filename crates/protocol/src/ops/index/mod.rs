@@ -113,7 +113,7 @@ fn store<'a>(
     let (entries, nodes) = (Vec::from_iter(entries), &mut state.nodes);
     let (mut stored, mut rest) = (Vec::with_capacity(entries.len()), &entries[..]);
     let (is_current, may_defer) =
-        (build == state.ledger.ext.indexed.build, state.ledger.format() >= Format::V10);
+        (build == state.ledger.ext.indexed.build, state.ledger.format() >= Format::V11);
     let mut prefetched = 0;
     while let Some(&first) = rest.first() {
         if stored.len() >= prefetched {

@@ -61,7 +61,7 @@ impl ReplicaHeartbeat {
             ext: ReplicaHeartbeatExt {
                 lags_in_layouts: env.now < env.storage.pages.layouts_lag_until,
                 needs_pause: background::needs_pause(env),
-                is_queueing: env.format() >= crate::Format::V10
+                is_queueing: env.format() >= crate::Format::V11
                     && env.load.gauge.is_queueing(env.now, &env.limits),
                 ..Default::default()
             },

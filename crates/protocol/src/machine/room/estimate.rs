@@ -1,4 +1,4 @@
-//! How a machine judges its own room in format 9, whose roster has no sizes.
+//! How a machine judges its own room before format 11, when the roster has no sizes.
 //!
 //! The last machines of a zone may be asked to hold a replica of every group between them. Their own replicas need not
 //! show how large those are, so they go by the largest group that gossip has told them of.
