@@ -270,17 +270,6 @@ tests:
       - { expr: 'count(ALERTS{alertname="RightlinkBackupOld"})', eval_time: 9m, exp_samples: [] }
       - { expr: 'count(ALERTS{alertname="RightlinkBackupOld"})', eval_time: 15m, exp_samples: [{ labels: '{}', value: 1 }] }
 
-  - name: A standby stands still
-    interval: 1m
-    input_series:
-      - { series: 'rightlink_standby_complete_to_seconds{job="rightlink", instance="a"}', values: -2+60x9 538x10 }
-      - { series: 'rightlink_site_standby{job="rightlink", instance="a"}', values: 1x20 }
-      - { series: 'rightlink_standby_complete_to_seconds{job="primary", instance="b"}', values: 0x20 }
-      - { series: 'rightlink_site_standby{job="primary", instance="b"}', values: 0x20 }
-    promql_expr_test:
-      - { expr: 'count(ALERTS{alertname="RightlinkStandbyBehind"})', eval_time: 9m, exp_samples: [] }
-      - { expr: 'count(ALERTS{alertname="RightlinkStandbyBehind", alertstate="firing"})', eval_time: 12m, exp_samples: [{ labels: '{}', value: 1 }] }
-
   - name: Every clock jumps, and expiry stops
     interval: 1m
     input_series:

@@ -180,12 +180,6 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The newest backup is over 36 hours old" }
 
-      - alert: RightlinkStandbyBehind
-        expr: max by (job) (timestamp(rightlink_standby_complete_to_seconds)) - max by (job) (rightlink_standby_complete_to_seconds) > 10 and min by (job) (rightlink_site_standby) == 1
-        for: 1m
-        labels: { severity: page }
-        annotations: { summary: "The standby is over ten seconds behind. Its `rightlink status` says why" }
-
       - alert: RightlinkCertificateExpiring
         expr: rightlink_certificate_expiry_seconds - time() < 14 * 86400
         labels: { severity: ticket }

@@ -92,14 +92,13 @@ class Stage:
         self.table = "loads"
         self.cluster.run("table", "create", self.table, "--key", "bytes", "--atomic")
 
-    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False, proof=None, standby=None):
+    def connect(self, hosts=None, *, timeout_s=PATIENCE_S, tls=None, taps=False, proof=None):
         """Stores the records and starts the callers. Each has read its own key, or `proof`, when this returns."""
         self.store()
         for caller in self.callers:
             caller.tap = Wiretap(self.cluster.proxy) if taps else None
             given = [caller.tap.address] if taps else hosts or self.cluster.addresses
-            address = f"{self.cluster.id}@{','.join(given)}" + (f"+{standby.address}" if standby else "")
-            caller.start(self._stack, address, timeout_s, tls, self.table_of(caller))
+            caller.start(self._stack, f"{self.cluster.id}@{','.join(given)}", timeout_s, tls, self.table_of(caller))
         for caller in self.callers:
             until("a caller is served", lambda caller=caller: caller.ask("get", proof or caller.key)[0] == "done")
 
@@ -167,23 +166,6 @@ def recovered(stage):
     stage.cluster.heal()
     stage.store()
     yield
-
-
-def site_changes(stage, is_planned):
-    north = stage.cluster
-    south = stage._stack.enter_context(north.followed())
-    stage.connect(standby=south)
-    with north.client() as client:
-        client.put(b"last", b"")
-    until("the standby has every record", lambda: south.run("get", "last", allowed=(0, 1, 3)) == "\n")
-    if not is_planned:
-        stage.kill_all()
-    south.run("standby", "promote", north.dir / "backup", *(["--primary", north.address] if is_planned else ["--stopped", north.id]))
-    stage.cluster = south
-    yield
-
-
-FAULTS |= {"site-cut-over": partial(site_changes, is_planned=True), "site-lost": partial(site_changes, is_planned=False)}
 
 
 @fault
@@ -393,7 +375,7 @@ def test_every_call_of_every_client_ends_as_the_table_says(row):
         assert not wrong
 
         next(steps, None)
-        with stage.cluster.client() as client:
+        with cluster.client() as client:
             for caller in stage.callers:
                 table = client.table(stage.table_of(caller))
                 assert table.get(caller.key) in caller.may_have(expected[caller.call]), (caller.client, caller.call)

@@ -9,7 +9,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any
@@ -100,16 +100,6 @@ class Cluster(LocalCluster):
     @property
     def address(self) -> str:
         return f"{self.id}@{','.join(self.addresses)}"
-
-    @contextmanager
-    def followed(self) -> Iterator["Cluster"]:
-        """Yields a standby of one node, which follows the directory `backup` of this cluster."""
-        with Cluster(1) as standby, ExitStack() as followers:
-            standby.up()
-            for command in self.command("backup", self.dir / "backup", "--follow"), standby.command("standby", "follow", self.dir / "backup"):
-                followers.callback(followers.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)).kill)
-            until("the standby has a point", lambda: (standby.json("status").get("site") or {}).get("lag_ms") is not None)
-            yield standby
 
     def leader_of(self, key: bytes) -> int:
         return self.addresses.index(self.json("locate", "--hex", key.hex())["leader"])

@@ -57,17 +57,6 @@ def test_a_filter_finds_the_same_in_a_table_at_a_snapshot_behind_a_proxy_and_aft
         assert client.export(filter=FILTER, consistent=True).to_arrow().num_rows == client.count(filter=FILTER) != len(MATCHES)
 
 
-def test_a_standby_filters_and_a_site_that_has_given_way_does_not(cluster: Cluster) -> None:
-    with cluster.client() as north:
-        insist(north, RECORDS)
-        with cluster.followed() as standby, standby.client() as south:
-            until("the standby has every record", lambda: south.count() == len(RECORDS))
-            expect_matches(south)
-            standby.run("standby", "promote", cluster.dir / "backup", "--primary", cluster.address)
-    with Client(cluster.address, timeout=3) as north, pytest.raises(Refused):
-        north.count(filter=FILTER)
-
-
 def test_the_program_and_grpc_find_the_same_and_so_does_a_backup(cluster: Cluster, tmp_path: Path) -> None:
     with cluster.client() as client:
         insist(client, RECORDS)

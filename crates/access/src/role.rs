@@ -5,7 +5,6 @@ use std::str::FromStr;
 
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::audit::Announcement;
-use rightlink_core::roster::SiteChange;
 use rightlink_core::{Depots, codec, id_depot};
 use rightlink_wire::{Access, Condition, Conditional, Keys, Op, RESERVED_START, Scope, Write};
 
@@ -130,18 +129,10 @@ impl Role {
             ),
             (Role::Admin, _) => Ok(()),
 
-            (_, Op::Write { write: Write::Mirror(_), .. }) => Err("may not write to a standby"),
-            (_, Op::Admin(request)) if matches!(codec::decode(request), Ok(AdminRequest::Site)) => Ok(()),
-
             (Role::Reader | Role::Backup, Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::NoteBackup(_) | AdminRequest::PlaceHold { .. }) => {
                     require(*self == Role::Backup, "may not report a backup, which takes the role `backup`")
                 }
-                // A backup is the first to learn that a standby has taken over.
-                Ok(AdminRequest::ChangeSite(_, change)) => require(
-                    *self == Role::Backup && matches!(*change, SiteChange::Retire { .. } | SiteChange::Saved),
-                    "may not change the site's role",
-                ),
                 Ok(AdminRequest::Announce {
                     act: Announcement::Restore { .. } | Announcement::Restored { .. },
                     ..

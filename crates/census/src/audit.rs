@@ -167,7 +167,6 @@ fn what(act: &Act) -> String {
         Act::Discard(machine, group) => format!("group {group} on {machine}"),
         Act::Fork { from, to } => format!("from cluster {from} to {to}"),
         Act::Hold(chore, span) => format!("{} {}", chore.name(), format_duration(*span)),
-        Act::Site(change) => change.clone(),
         Act::Upgrade(format) => format!("to format {format}"),
         Act::Announced(Announcement::Restore { backup, keys } | Announcement::Restored { backup, keys }) => {
             format!("{} from the {backup}", ScanKey::show_range(keys))

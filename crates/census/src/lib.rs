@@ -16,7 +16,6 @@ mod indirect;
 mod lag;
 mod nodes;
 pub mod path;
-mod site;
 mod unnamed;
 pub mod words;
 

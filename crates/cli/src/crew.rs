@@ -71,15 +71,6 @@ impl<'a> Crew<'a> {
         failure.into_inner().map_or(Ok(results), Err)
     }
 
-    /// Returns one with more workers, for pieces that are in memory already and mostly wait for a distant store.
-    pub fn for_uploads(&self) -> Crew<'a> {
-        Crew::new(self.target, (self.workers * 4).min(256) as u16)
-    }
-
-    pub fn workers(&self) -> usize {
-        self.workers
-    }
-
     /// Returns how long an outage the job waits out.
     pub fn patience(&self) -> Duration {
         self.patience.span()

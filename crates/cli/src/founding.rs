@@ -38,7 +38,7 @@ pub struct Shape {
 pub fn address_of(cluster: ClusterId, machines: &[impl AsRef<str>]) -> ClusterAddress {
     const HOSTS: usize = 5;
     let hosts = machines.iter().take(HOSTS).map(|machine| machine.as_ref().into()).collect();
-    ClusterAddress { id: Some(cluster), hosts, standby: None }
+    ClusterAddress { id: Some(cluster), hosts }
 }
 
 /// Founds a cluster on the fleet's machines, and on those that have asked to join them. While these are fewer than three,

@@ -24,7 +24,6 @@ mod record;
 mod runtime;
 mod selection;
 mod settings;
-mod site;
 mod spreadsheet;
 mod target;
 mod time_unit;

@@ -15,7 +15,6 @@ use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::{node_address, ordinary_keys};
 
-use crate::bulk;
 use crate::failure::{Exit, Result};
 use crate::output::{self, count};
 use crate::target::Target;
@@ -37,28 +36,18 @@ pub struct Purging {
     scans: Vec<Key>,
     /// Each is a sentence about a place that may still have the records.
     unfinished: Vec<String>,
-    /// A standby deletes nothing by itself, and purges what the primary has deleted.
-    pub is_standby: bool,
 }
 
 impl Purging {
     /// Must be called before the records of these keys, which are of the command's table, are deleted.
-    pub async fn announce(target: &Target, given: &[Fences]) -> Result<Purging> {
+    pub async fn announce(target: &Target, keys: &[Fences]) -> Result<Purging> {
         let in_tree = |keys: &Fences| match target.table() {
             Some(table) => Some(table.id().in_tree(keys)),
             None => keys.intersect(&ordinary_keys()),
         };
-        let keys = Vec::from_iter(given.iter().filter_map(in_tree));
+        let keys = Vec::from_iter(keys.iter().filter_map(in_tree));
         let (fleet, client) = (target.fleet()?, target.client().await?);
-        let roster = fleet.newest_roster().await?;
-        let has_index = target.table().is_none() && roster.parcel_index().is_on();
-        let is_standby = roster.site().standby().is_some();
-        for keys in given.iter().filter(|_| is_standby) {
-            if bulk::first_key(keys, &client).await?.is_some() {
-                let problem = "this standby still has such a record. Delete it at the primary first. Nothing was changed.";
-                return Err(Exit::Refused.because(problem));
-            }
-        }
+        let has_index = target.table().is_none() && fleet.newest_roster().await?.parcel_index().is_on();
         let mut scans = Vec::new();
         for keys in keys.iter().filter(|_| has_index) {
             let problem = "the parcel index cannot tell its entries for a range. Name each key, or turn the index off. Nothing was changed.";
@@ -72,7 +61,7 @@ impl Purging {
         let hull =
             hull.ok_or_else(|| Exit::BadInput.because("those keys are reserved. Nothing was changed."))?;
         client.announce(Announcement::Purge { count: keys.len() as u32, keys: hull }).await?;
-        Ok(Purging { id: rand::random(), fleet, client, keys, scans, unfinished: Vec::new(), is_standby })
+        Ok(Purging { id: rand::random(), fleet, client, keys, scans, unfinished: Vec::new() })
     }
 
     /// Purges the records, which have been deleted by now, and says where copies remain.
@@ -101,7 +90,7 @@ impl Purging {
             format!("the continued backup `{name}`, until you add an increment and then --prune-before that")
         });
         let others =
-            "any standby, full backup, export, reader of the feed or image of a disk that was made before now".into();
+            "any full backup, export, reader of the feed or image of a disk that was made before now".into();
         for place in distinct(self.unfinished.iter().cloned().chain(removed).chain(held).chain([others])) {
             output::line(format!("  {place}"))?;
         }

@@ -1,6 +1,6 @@
 //! Running async work to its end, from a thread that is not async.
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 
 use crate::failure::{Exit, Result};
 
@@ -21,10 +21,4 @@ pub fn block_on_threads<T>(others: usize, work: impl Future<Output = Result<T>>)
     // Dropping it would wait for a name lookup that has hung.
     runtime.shutdown_background();
     result
-}
-
-/// Returns a runtime for a command whose own threads block on files, and share one client.
-pub fn lasting() -> Result<Runtime> {
-    let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
-    runtime.map_err(|error| Exit::Refused.because(format!("cannot start a thread: {error}")))
 }

@@ -7,18 +7,17 @@ use std::time::Duration;
 
 use clap::ArgMatches;
 use rightlink_census::Fleet;
-use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options, SiteFinder, Table};
+use rightlink_client::{Binding, Client, ClusterAddress, ClusterId, Credentials, Options, Table};
 use rightlink_protocol::roster::bounds::MAX_SPAN;
 use rightlink_wire::{Address, DEFAULT_TABLE, parse_address};
 
 use crate::failure::{Exit, Result};
-use crate::runtime::block_on;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reaching a cluster")]
 pub struct Target {
     /// The cluster's address, as `init` printed it: its id, and some of its machines as HOST:PORT. Only `status`, and
-    /// a cluster of `local up` without TLS, need no id. Join a standby's address to it with `+`, to use whichever is the primary
+    /// a cluster of `local up` without TLS, need no id
     #[arg(long, global = true, value_name = "ID@ADDR,...")]
     cluster: Option<String>,
     /// The cluster's id, if its address does not have it
@@ -27,9 +26,6 @@ pub struct Target {
     /// Shared by all of the command's connections, so that they all reach the same cluster.
     #[arg(skip)]
     binding: OnceLock<Binding>,
-    /// The site that was the primary when the command began, if `--cluster` names two.
-    #[arg(skip)]
-    site: OnceLock<ClusterAddress>,
     /// The table for which its clients are, unless that is the default one. `None` stands for all of them.
     #[arg(skip)]
     table: OnceLock<Option<Table>>,
@@ -54,31 +50,8 @@ impl Target {
 
     /// Reads `--cluster` and `--cluster-id`. They are parsed only here, so that a stray variable cannot trouble a
     /// command that does not use it.
-    pub fn whole_address(&self) -> Result<ClusterAddress> {
-        self.complete(self.cluster.as_deref().filter(|text| !text.trim().is_empty()).as_slice())
-    }
-
-    /// Does the same, and of two sites returns the primary.
     fn cluster_address(&self) -> Result<ClusterAddress> {
-        let address = self.whole_address()?;
-        if address.standby.is_none() {
-            return Ok(address);
-        }
-        let mut finder = SiteFinder::new(&address, self.credentials()?);
-        // The caller may be inside a runtime, which cannot start another.
-        let find = || {
-            let survey = || block_on(async { Ok(finder.survey().await) });
-            _ = std::thread::scope(|scope| scope.spawn(survey).join());
-            finder.site().clone()
-        };
-        Ok(self.site.get_or_init(find).clone())
-    }
-
-    /// Returns the same options for another cluster.
-    pub fn at(&self, address: &ClusterAddress) -> Target {
-        let (cluster, timeout, tls) = (Some(address.to_string()), self.timeout, self.tls.clone());
-        let (cluster_id, binding, site, table) = Default::default();
-        Target { cluster, cluster_id, binding, site, table, timeout, tls }
+        self.complete(self.cluster.as_deref().filter(|text| !text.trim().is_empty()).as_slice())
     }
 
     /// Reads a cluster's address, which has no hosts if there are no parts, and adds the id of `--cluster-id`.
@@ -125,22 +98,13 @@ impl Target {
     }
 
     pub async fn client(&self) -> Result<Client> {
-        let address = self.whole_address()?;
-        // A command that works on the whole tree keeps to one cluster.
-        if address.standby.is_none() || self.table.get() == Some(&None) {
-            return self.client_of(&self.addresses()?).await;
-        }
-        self.connect(&[address.to_string()], Binding::default()).await
+        self.client_of(&self.addresses()?).await
     }
 
     /// Returns a client that reaches the same cluster at other addresses than those of `--cluster`.
     pub async fn client_of(&self, addresses: &[Address]) -> Result<Client> {
-        self.connect(addresses, self.binding()?.clone()).await
-    }
-
-    async fn connect(&self, addresses: &[impl AsRef<str>], cluster: Binding) -> Result<Client> {
-        let options =
-            Options { timeout: self.timeout, tls: self.credentials()?, cluster, ..Options::default() };
+        let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
+        let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
         let client = Client::connect(addresses, options).await?.outwaiting_writes(true);
         Ok(match self.table.get() {
             Some(None) => client.with_all_tables(),

@@ -12,8 +12,3 @@ pub fn now() -> TimeOfDay {
 pub fn show(time: TimeOfDay) -> impl Display {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + time.since_1970())
 }
-
-/// Does the same to the millisecond.
-pub fn show_exactly(time: TimeOfDay) -> impl Display {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + time.since_1970())
-}

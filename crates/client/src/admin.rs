@@ -35,7 +35,7 @@ pub async fn admin(
     tls: Option<&Credentials>,
 ) -> Result<AdminReply, Error> {
     let (address, shard) = split_shard(address);
-    let ClusterAddress { id, hosts, .. } = address.parse().map_err(Error::invalid)?;
+    let ClusterAddress { id, hosts } = address.parse().map_err(Error::invalid)?;
     AdminConnection::new(
         &shard_address(&hosts.join(","), shard),
         &id.map_or_else(Binding::default, Binding::to),

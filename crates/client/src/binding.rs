@@ -5,7 +5,7 @@
 //! another cluster refuses it. This module decides which cluster that is.
 
 use std::net::TcpStream;
-use std::sync::{Arc, OnceLock, RwLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -40,7 +40,7 @@ pub(crate) struct OtherCluster {
 /// A client that was given no id keeps to the first cluster that it hears of, but does not name it. So it gets records only
 /// from a cluster of `rightlink local up` without TLS.
 ///
-/// Once bound it changes only if its client has two sites. Clones share it, so several clients can be kept to the same cluster.
+/// Once bound it never changes. Clones share it, so several clients can be kept to the same cluster.
 #[derive(Clone, Debug, Default)]
 pub struct Binding {
     cluster: Arc<OnceLock<ClusterId>>,
@@ -53,8 +53,6 @@ pub struct Binding {
     host: Option<Arc<dyn Host>>,
     /// Those of all the clients inside a host, which serve its callers as one.
     receipts: Option<Arc<SharedReceipts>>,
-    /// The primary, if its client has two sites.
-    site: Option<Arc<RwLock<ClusterId>>>,
 }
 
 /// A machine or a proxy inside whose process a client runs.
@@ -99,21 +97,7 @@ impl Binding {
 
     /// Returns the cluster, unless none has been given or heard of yet.
     pub fn cluster(&self) -> Option<ClusterId> {
-        let site =
-            self.site.as_ref().map(|site| *site.read().expect("nothing panics while it holds the lock"));
-        site.or_else(|| self.cluster.get().copied())
-    }
-
-    /// Names the first of two sites.
-    pub(crate) fn to_site(cluster: ClusterId) -> Binding {
-        Binding { site: Some(Arc::new(cluster.into())), ..Binding::to(cluster) }
-    }
-
-    /// Has all its clones name the other site. No connection that it has greeted may be used afterwards.
-    pub(crate) fn move_to(&self, cluster: ClusterId) {
-        self.site
-            .iter()
-            .for_each(|site| *site.write().expect("nothing panics while it holds the lock") = cluster);
+        self.cluster.get().copied()
     }
 
     /// Returns the greeting with which to open a connection.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_access::Credentials;
 use rightlink_core::admin::{AdminReply, AdminRequest, LoadedDepots, recovery};
-use rightlink_core::client::Lane;
+use rightlink_core::client::{Lane, Router};
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Nonce, Op, Outcome, Page, Reading, Receipt, Route, Scan, Seen, Stamp, Write, WriteId};
 use tokio::sync::{mpsc, oneshot};
@@ -103,11 +103,18 @@ impl Client {
         let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
         if let Some(id) = address.id {
             address = address.with_id(binding.cluster()).map_err(Error::invalid)?;
-            binding = if address.standby.is_some() { Binding::to_site(id) } else { Binding::to(id) };
+            binding = Binding::to(id);
         }
+        let seed = getrandom::u64().expect("the operating system has a source of randomness");
+        let mut secret = [0; 16];
+        getrandom::fill(&mut secret).expect("the operating system has a source of randomness");
         let timeout = timeout.min(MAX_TIMEOUT);
+        let router = Router::new(seed, &address.hosts)
+            .with_secret(secret)
+            .with_attempt_life(timeout)
+            .sharing(binding.receipts());
         let (calls, inbox) = mpsc::unbounded_channel();
-        let driver = Driver::new(&address, timeout, inbox, binding.clone(), tls.clone());
+        let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
         let has_dropped_writes = driver.has_dropped_writes.clone();
         let driver = tokio::spawn(driver.run()).abort_handle();
         let lane = new_lane(max_in_flight);
@@ -448,7 +455,6 @@ impl Client {
             change,
             earlier_gaps: Duration::ZERO,
             space: self.space.clone(),
-            again: None,
         };
         let is_sent = !is_halted
             && misuse.is_none()

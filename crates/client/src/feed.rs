@@ -1,6 +1,5 @@
 //! The change feed. [`Poller`] decides what to ask, and this gives it a client and a clock.
 
-use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use futures_util::future::{BoxFuture, FutureExt};
@@ -11,7 +10,7 @@ use rightlink_core::client::feed::{
     Cursor, News, Poll, Poller, Span, SweepPoll, SweepTicket, Sweeping, Until, WrongEpoch,
 };
 use rightlink_core::roster::Place;
-use rightlink_tree::{Fences, Key, Revision};
+use rightlink_tree::{Fences, Revision};
 use rightlink_wire::{ChangePage, FailureKind, Op, Outcome, Reason, Receipt, Scan, Seen, words};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -308,12 +307,6 @@ impl Feed {
     #[doc(hidden)]
     pub fn set_apart(&mut self, held_back: &[Fences], seed: u64) {
         self.pollers.iter_mut().for_each(|poller| poller.set_apart(held_back, seed));
-    }
-
-    /// Has the keys between these, which are the tree's, be read side by side.
-    #[doc(hidden)]
-    pub fn divide_at(&mut self, cuts: &BTreeSet<Key>) {
-        self.pollers.iter_mut().for_each(|poller| poller.divide_at(cuts.clone()));
     }
 
     /// Returns the cursor to store in place of `stored` before `page` is applied, if it differs. A reader that stops after emptying a

@@ -56,7 +56,6 @@ mod revisions;
 mod scan;
 mod scan_key;
 mod selection;
-mod sites;
 mod snapshots;
 mod tables;
 #[cfg(test)]
@@ -95,5 +94,4 @@ pub use rightlink_wire::{
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};
 pub use selection::Selection;
-pub use sites::SiteFinder;
 pub use tables::{MAX_TABLE_KEY_BYTES, Table};

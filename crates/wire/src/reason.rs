@@ -43,8 +43,6 @@ pub enum Reason {
     SnapshotGap,
     /// No table has that name, or the one that had it has been dropped.
     NoSuchTable,
-    /// The cluster is a standby, or another site has taken over from it.
-    NotPrimary,
 }
 
 impl Reason {

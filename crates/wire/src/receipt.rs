@@ -73,10 +73,6 @@ pub struct Seen {
     /// has left out. A group of this date or a later one refuses the write. Zero says that none was left out.
     #[serde(skip)]
     pub checked_before: u32,
-    /// From a client with two sites, the greatest generation of a primary that it has seen. Zero lets any site serve it. Only the
-    /// first machine looks at this.
-    #[serde(skip)]
-    pub generation: u16,
     /// Most requests have none, and are moved from queue to queue, so this is one word.
     receipts: Option<Arc<Vec<Receipt>>>,
 }
@@ -89,12 +85,7 @@ impl Seen {
 
     #[inline]
     pub fn new(recovery: u16, receipts: Vec<Receipt>) -> Seen {
-        Seen {
-            recovery,
-            checked_before: 0,
-            generation: 0,
-            receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)),
-        }
+        Seen { recovery, checked_before: 0, receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)) }
     }
 
     #[inline]

@@ -158,7 +158,6 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         Reason::StaleCursor,
         Reason::Unchecked,
         Reason::NoSuchTable,
-        Reason::NotPrimary,
         Reason::EntriesUnread,
         Reason::Overtaken,
     ]);

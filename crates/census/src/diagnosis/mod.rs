@@ -78,7 +78,6 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
     problems.extend(short_of_memory(census));
     problems.extend(health::faulty_disks(census));
-    problems.extend(census.site_problem());
     problems.extend(expiry::stopped(census));
     problems.extend(expiry::held(census));
     problems.extend(expiry::lapsed_holds(census));

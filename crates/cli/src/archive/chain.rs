@@ -21,7 +21,6 @@ use super::file::{self, CHAIN, Flaw, Unused};
 use super::names::{self, LATEST, Name};
 use super::removals::{Causes, Exceptions, Reported, Watch};
 use super::revocations::Revocations;
-use super::sites::SiteNote;
 use super::store::Clash;
 use super::tables::Tables;
 use super::view::Instant;
@@ -70,11 +69,6 @@ pub struct Link {
     /// When the last link up to this one ended that finished a pass at a snapshot. The backup then had the records of one moment.
     #[serde(skip)]
     pub consistent_at: Option<SystemTime>,
-    #[serde(skip)]
-    pub site: Option<SiteNote>,
-    /// Only a base has this. It and its links lack the records that are dated before it.
-    #[serde(skip)]
-    pub dropped_before: Option<TimeOfDay>,
 }
 
 impl Link {
@@ -100,8 +94,6 @@ impl Link {
             revocations,
             tables,
             consistent_at: None,
-            site: None,
-            dropped_before: None,
         }
     }
 
@@ -124,8 +116,6 @@ impl Link {
                 &self.revocations,
                 &self.tables,
                 self.consistent_at,
-                &self.site,
-                self.dropped_before,
             ),
             archive.cipher.as_ref(),
         )
@@ -165,16 +155,7 @@ pub struct Chain {
 impl Chain {
     pub fn open(archive: &Archive) -> Result<Chain> {
         let manifest = archive.finished()?;
-        Chain::of(archive, manifest, archive.names()?.iter().filter_map(|name| name.parse().ok()).collect())
-    }
-
-    /// Does the same without listing the files, which takes as long as the backup is large. It may then end a link early, and does
-    /// not find a base that a release before `49cb1986` wrote.
-    pub fn glance(archive: &Archive) -> Result<Chain> {
-        Chain::of(archive, archive.finished()?, BTreeSet::new())
-    }
-
-    fn of(archive: &Archive, manifest: Manifest, listing: BTreeSet<Name>) -> Result<Chain> {
+        let listing: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
         let noted = noted_link(archive, manifest.origin)?.unwrap_or(0);
         let listed = listing.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
         let mut chain = Chain {
@@ -191,35 +172,6 @@ impl Chain {
         };
         chain.find_base()?;
         Ok(chain)
-    }
-
-    /// Finds the links that have been added since it was opened.
-    pub fn find_end(&mut self) -> Result {
-        self.last = self.last.max(noted_link(&self.archive, self.base.origin)?.unwrap_or(0));
-        while self.link_if_present(self.last + 1)?.is_some() {
-            self.last += 1;
-        }
-        Ok(())
-    }
-
-    /// Returns up to `count` links from the number `first` on, as far as they have been written.
-    pub fn links_from(&mut self, first: u64, count: u64, crew: &Crew) -> Result<Vec<Link>> {
-        let mut links =
-            crew.work_offline(&Vec::from_iter(first..first + count), |&number| self.link_if_present(number))?;
-        links.sort_by_key(|link| link.as_ref().map_or(u64::MAX, |link| link.number));
-        let links = Vec::from_iter(
-            links.into_iter().zip(first..).map_while(|(link, number)| link.filter(|it| it.number == number)),
-        );
-        if let Some(last) = links.last() {
-            self.require_unpruned()?;
-            self.last = self.last.max(last.number);
-        }
-        Ok(links)
-    }
-
-    /// The caller must then make sure that no base has passed it.
-    pub(super) fn link_if_present(&self, number: u64) -> Result<Option<Link>> {
-        self.archive.if_present(&Name::Link(number).to_string(), self.try_read(Name::Link(number)))
     }
 
     /// Reads the newest base. The listing only says where to begin looking.
@@ -273,19 +225,10 @@ impl Chain {
         self.links(self.base.number + 1, time, crew)
     }
 
-    /// Returns the links with these numbers, likewise.
-    pub fn links_between(&self, first: u64, last: u64, crew: &Crew) -> Result<Vec<Link>> {
-        self.links_among(first, last, None, crew)
-    }
-
     /// Does the same from the link with the number `first` on.
     pub(super) fn links(&self, first: u64, time: Option<SystemTime>, crew: &Crew) -> Result<Vec<Link>> {
-        self.links_among(first, self.last, time, crew)
-    }
-
-    fn links_among(&self, first: u64, last: u64, time: Option<SystemTime>, crew: &Crew) -> Result<Vec<Link>> {
         let (mut links, mut before) = (Condensed::default(), self.base.point.ended);
-        'all: for numbers in Vec::from_iter(first..=last).chunks(LINKS_AT_ONCE) {
+        'all: for numbers in Vec::from_iter(first..=self.last).chunks(LINKS_AT_ONCE) {
             let mut read = crew.work_offline(numbers, |&number| match self.try_read(Name::Link(number)) {
                 Err(flaw @ Flaw::Unreadable(_)) => Err(self.flawed(Name::Link(number), &flaw)),
                 link => Ok((
@@ -313,7 +256,7 @@ impl Chain {
         let mut links = links.finish();
         if let Some(last) = links.last_mut() {
             *last = self.link(last.number)?;
-        } else if first <= last {
+        } else if first <= self.last {
             self.require_unpruned()?;
         }
         Ok(links)
@@ -367,21 +310,10 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (
-            link,
-            (
-                causes,
-                watch,
-                _,
-                reported,
-                exceptions,
-                revocations,
-                tables,
-                consistent_at,
-                site,
-                dropped_before,
-            ),
-        ): (Link, (_, _, Unused, _, _, _, _, _, _, _)) = file.decode_with_appendix(CHAIN)?;
+        let (link, (causes, watch, _, reported, exceptions, revocations, tables, consistent_at)): (
+            Link,
+            (_, _, Unused, _, _, _, _, _),
+        ) = file.decode_with_appendix(CHAIN)?;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
         is_ours
@@ -393,8 +325,6 @@ impl Chain {
                 revocations,
                 tables,
                 consistent_at,
-                site,
-                dropped_before,
                 ..link
             })
             .ok_or(Flaw::Swapped)

@@ -88,8 +88,6 @@ mod tests {
             revocations: Default::default(),
             tables: None,
             consistent_at: None,
-            site: None,
-            dropped_before: None,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

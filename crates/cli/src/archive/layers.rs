@@ -13,7 +13,7 @@ use crate::failure::Result;
 /// A link's parts are small, since a range that is read begins and ends within one part of every link.
 pub const LINK_PART_BYTES: usize = 1 << 20;
 /// So many layers are read at once as have this much in their largest parts.
-pub const STACK_BYTES: u64 = 32 << 20;
+const STACK_BYTES: u64 = 32 << 20;
 /// What even a tiny part counts for, which limits the files that one range needs.
 const LEAST_PART_BYTES: u64 = 128 << 10;
 const PAGE_BYTES: usize = 256 << 10;
@@ -85,13 +85,8 @@ impl Layer {
     }
 
     fn weight(&self) -> u64 {
-        weight(&self.parts)
+        self.parts.iter().map(|part| part.entry.bytes.max(LEAST_PART_BYTES)).max().unwrap_or(0)
     }
-}
-
-/// Returns what a layer with these parts counts for against [`STACK_BYTES`].
-pub fn weight(parts: &[Listed]) -> u64 {
-    parts.iter().map(|part| part.entry.bytes.max(LEAST_PART_BYTES)).max().unwrap_or(0)
 }
 
 fn overlapping<'a>(parts: &'a [Listed], keys: &Fences) -> &'a [Listed] {
@@ -99,15 +94,16 @@ fn overlapping<'a>(parts: &'a [Listed], keys: &Fences) -> &'a [Listed] {
     &later[..later.partition_point(|part| keys.high.is_above(&part.entry.fences.low))]
 }
 
-/// Returns keys at which to cut ranges, so that the parts of these layers which end in each piece have about so many bytes.
-pub fn cuts(layers: &[Layer], piece_bytes: u64) -> BTreeSet<Key> {
+/// Returns keys at which to cut ranges, so that the parts of these layers which end in each piece are about as large as one part
+/// of a full copy.
+pub fn cuts(layers: &[Layer]) -> BTreeSet<Key> {
     let parts = layers.iter().flat_map(|layer| &layer.parts);
     let mut ends: Vec<_> =
         parts.filter_map(|part| Some((part.entry.fences.high.key()?, part.entry.bytes))).collect();
     ends.sort();
     let mut bytes = 0u64;
     let is_full = |&(_, more): &(&Key, u64)| {
-        bytes = Some(bytes.saturating_add(more)).filter(|&sum| sum < piece_bytes).unwrap_or(0);
+        bytes = Some(bytes.saturating_add(more)).filter(|&sum| sum < PART_BYTES as u64).unwrap_or(0);
         bytes == 0 && more > 0
     };
     ends.into_iter().filter(is_full).map(|(key, _)| key.clone()).collect()
@@ -187,8 +183,7 @@ fn merge(layers: &[Layer], keys: &Fences, origin: Origin, archive: &Archive, cre
         );
         parts.iter().map(|part| archive.write_part(0, part)).collect::<Result<Vec<_>>>()
     };
-    let mut parts =
-        crew.work_offline(&divide(vec![keys.clone()], &cuts(layers, PART_BYTES as u64)), write)?.concat();
+    let mut parts = crew.work_offline(&divide(vec![keys.clone()], &cuts(layers)), write)?.concat();
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
     Ok(Layer { archive: archive.clone(), parts, link: None })
 }

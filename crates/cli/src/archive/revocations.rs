@@ -25,18 +25,14 @@ impl Revocations {
             names: roster.settings.revoked.clone(),
         })
     }
-
-    /// Returns the names, if they are of an authority that `credentials` trusts.
-    pub fn names_under(&self, credentials: &Credentials) -> Option<&BTreeSet<String>> {
-        (!self.authorities.is_disjoint(&credentials.authority_digests())).then_some(&self.names)
-    }
 }
 
 impl Backup {
     /// Returns the names that were revoked at its latest point, if they are of an authority that `credentials` trusts.
     pub fn revoked_names(&self, credentials: &Credentials) -> BTreeSet<String> {
+        let trusted = credentials.authority_digests();
         let lists = self.0.iter().map(|chain| chain.revocations_at(chain.last));
-        lists.filter_map(|list| list.names_under(credentials).cloned()).flatten().collect()
+        lists.filter(|list| !list.authorities.is_disjoint(&trusted)).flat_map(|list| list.names).collect()
     }
 }
 

@@ -18,7 +18,7 @@ use crate::failure::{Exit, Result};
 /// One of several equal shares of a job, written `I/N` and counted from 1.
 #[derive(Clone, Copy)]
 pub struct Share {
-    pub number: usize,
+    number: usize,
     pub of: usize,
 }
 
@@ -78,8 +78,8 @@ impl Slot {
         self.admit(manifest.origin.cluster, &manifest.keys(), manifest.division()).map(|()| Some(manifest))
     }
 
-    pub(super) fn open(&self, open: fn(&Archive) -> Result<Chain>) -> Result<Chain> {
-        let chain = open(&self.archive)?;
+    pub(super) fn open(&self) -> Result<Chain> {
+        let chain = Chain::open(&self.archive)?;
         // A share's own folder can be read by itself, as a partial backup.
         if self.division.is_some() {
             self.admit(chain.base.origin.cluster, &chain.keys, chain.division)?;

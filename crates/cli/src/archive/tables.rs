@@ -15,7 +15,7 @@ use crate::failure::Result;
 /// A backup of a cluster in format 9 or earlier has none, and all its keys are the default table's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Tables {
-    pub edition: u64,
+    edition: u64,
     pub catalogue: Catalogue,
 }
 

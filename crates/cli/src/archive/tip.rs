@@ -23,23 +23,6 @@ impl Tip {
         Ok(Tip { pruned_to: chain.base.number, chain, link })
     }
 
-    /// See [`Chain::glance`].
-    pub fn glance(archive: &Archive) -> Result<Tip> {
-        let mut chain = Chain::glance(archive)?;
-        chain.find_end()?;
-        Ok(Tip { pruned_to: chain.base.number, link: chain.link(chain.last)?, chain })
-    }
-
-    /// Goes on to the links that other writers have added, and says whether it [is in place](Tip::is_in_place) then.
-    pub fn advance(&mut self) -> Result<bool> {
-        while let Ok(Some(next)) = self.chain.link_if_present(self.link.number + 1) {
-            self.link = next;
-        }
-        // A link with the number of a base, or a lower one, may be that of a writer which was paused.
-        Ok(self.is_in_place()?
-            && (self.pruned_to < self.link.number || self.pruned_to == self.chain.base.number))
-    }
-
     /// Stores `link` with these parts. It returns `false` if the chain may no longer end where it did, and must be opened again.
     pub fn append(&mut self, mut link: Link, parts: &[Part], crew: &Crew) -> Result<bool> {
         assert_eq!(link.number, self.link.number + 1, "links are numbered without gaps");

@@ -13,8 +13,9 @@ use rightlink_wire::split_timed;
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
 use super::removals::{Exceptions, Fate, Removals, range_set};
+use super::shares::Slot;
 use super::tables::Tables;
-use super::{Archive, Entry, Origin, PART_BYTES, Part, gaps_within, show_time};
+use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
 use crate::crew::Crew;
 use crate::divide::divide;
 use crate::failure::{Exit, Result};
@@ -49,12 +50,7 @@ pub struct Backup(pub Vec<Chain>);
 
 impl Backup {
     pub fn open(archive: &Archive) -> Result<Backup> {
-        archive.shares()?.iter().map(|slot| slot.open(Chain::open)).collect::<Result<_>>().map(Backup)
-    }
-
-    /// See [`Chain::glance`].
-    pub fn glance(archive: &Archive) -> Result<Backup> {
-        archive.shares()?.iter().map(|slot| slot.open(Chain::glance)).collect::<Result<_>>().map(Backup)
+        archive.shares()?.iter().map(Slot::open).collect::<Result<_>>().map(Backup)
     }
 
     /// Does `work` on the archive's backup. If that fails and the backup has been pruned meanwhile, it begins again.
@@ -156,60 +152,35 @@ pub struct Stack {
     tables: Vec<Tables>,
     pub layers: Vec<Layer>,
     removals: Removals,
-    has_base: bool,
     deletes: Vec<(Fences, Revision)>,
 }
 
 impl Stack {
     pub fn new(chain: &Chain, links: &[Link], keys: Fences, crew: &Crew) -> Result<Stack> {
-        Stack::over(&chain.base, chain, links, keys, crew)
-    }
-
-    /// Has only the records that these links have written. There must be at least one.
-    pub fn without_base(chain: &Chain, links: &[Link], keys: Fences, crew: &Crew) -> Result<Stack> {
-        let (parts, replaced, causes, reported) = Default::default();
-        let nothing =
-            Link { number: links[0].number - 1, parts, replaced, causes, reported, ..links[0].clone() };
-        Ok(Stack { has_base: false, ..Stack::over(&nothing, chain, links, keys, crew)? })
-    }
-
-    fn over(base: &Link, chain: &Chain, links: &[Link], keys: Fences, crew: &Crew) -> Result<Stack> {
-        let origin = base.origin;
+        let origin = chain.base.origin;
         let mut scratch =
             || chain.archive.scratch().inspect(|it| note(format!("Merging links in {}...", it.show())));
         let layer = |link| Layer::new(&chain.archive, link, &keys);
         let mut layers =
             layers::flatten(links.iter().map(layer).collect(), &keys, origin, &mut scratch, crew)?;
-        layers.insert(0, layer(base));
-        let last = links.last().unwrap_or(base);
+        layers.insert(0, layer(&chain.base));
+        let last = links.last().unwrap_or(&chain.base);
         Ok(Stack {
             origin,
             keys,
-            claim: Claim { dropped_before: chain.base.dropped_before, ..Claim::of(last) },
+            claim: Claim::of(last),
             cursor: Cursor::decode(&last.cursor).ok(),
-            tables: [base, last].into_iter().filter_map(|link| link.tables.clone()).collect(),
+            tables: [&chain.base, last].into_iter().filter_map(|link| link.tables.clone()).collect(),
             layers,
-            removals: Removals::new(base, links),
-            has_base: true,
+            removals: Removals::new(&chain.base, links),
             deletes: chain.deletes.clone(),
         })
     }
 
     /// Divides the keys that the base covers into ranges that each fit in memory.
     pub fn ranges(&self) -> Vec<Fences> {
-        self.ranges_of(PART_BYTES as u64)
-    }
-
-    /// Does the same, with about so many bytes of the links in each. Without a base they cover all its keys.
-    pub fn ranges_of(&self, bytes: u64) -> Vec<Fences> {
         let parts = self.layers[0].parts().iter().filter_map(|part| part.entry.fences.intersect(&self.keys));
-        let covered = if self.has_base { parts.collect() } else { vec![self.keys.clone()] };
-        divide(covered, &layers::cuts(&self.layers[1..], bytes))
-    }
-
-    /// Returns the size of the keys and values in all its layers.
-    pub fn bytes(&self) -> u64 {
-        self.layers.iter().flat_map(Layer::parts).map(|part| part.entry.bytes).sum()
+        divide(parts.collect(), &layers::cuts(&self.layers[1..]))
     }
 
     /// Whether it was read from one machine's disk, which gives no receipts.
@@ -261,7 +232,6 @@ impl Stack {
 pub struct Claim {
     pub point: Point,
     exceptions: Exceptions,
-    dropped_before: Option<TimeOfDay>,
     /// All its records are those of one moment.
     pub is_consistent: bool,
     pub may_have_part_of_atomic_write: bool,
@@ -277,7 +247,6 @@ impl Claim {
         Claim {
             point: link.point,
             exceptions: link.exceptions.unwrap_or(inexact),
-            dropped_before: link.dropped_before,
             is_consistent,
             consistent_at: link.consistent_at,
             may_have_part_of_atomic_write: has_atomic_table && !is_consistent,
@@ -299,14 +268,7 @@ impl Claim {
         // No partition lies in two shares.
         let may_have_part_of_atomic_write =
             self.may_have_part_of_atomic_write || other.may_have_part_of_atomic_write;
-        Claim {
-            point,
-            exceptions,
-            dropped_before: self.dropped_before.max(other.dropped_before),
-            is_consistent: false,
-            consistent_at: None,
-            may_have_part_of_atomic_write,
-        }
+        Claim { point, exceptions, is_consistent: false, consistent_at: None, may_have_part_of_atomic_write }
     }
 }
 
@@ -319,9 +281,6 @@ impl fmt::Display for Claim {
             write!(f, " Its records are those of one moment.")?;
         } else if self.may_have_part_of_atomic_write {
             write!(f, " It was not read at a snapshot, so it may have a part of an atomic write.")?;
-        }
-        if let Some(date) = self.dropped_before {
-            write!(f, " Records that are dated before {} have been dropped.", crate::wall_clock::show(date))?;
         }
         if self.exceptions.has_given_up {
             write!(f, " Leaves that were given up are as the last increment before that found them.")?;
@@ -420,9 +379,7 @@ impl View {
         let Stack { claim, tables, .. } = self.stack_at(key);
         let of_table = tables.iter().filter_map(|tables| tables.horizon(key, claim.point.ended));
         let date = split_timed(key).and_then(|(_, key)| TimeOfDay::of_key(key));
-        date.is_some_and(|date| {
-            Some(date) < of_table.max().max(claim.exceptions.dated_before).max(claim.dropped_before)
-        })
+        date.is_some_and(|date| Some(date) < of_table.max().max(claim.exceptions.dated_before))
     }
 
     fn stack_at(&self, key: &[u8]) -> &Stack {

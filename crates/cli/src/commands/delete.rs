@@ -104,8 +104,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         let ranges = Vec::from_iter(keys.iter().map(|key| Fences::new(key, Some(&Key::after(key)))));
         let purging = if purge { Some(Purging::announce(target, &ranges).await?) } else { None };
         let client = target.client().await?;
-        let deletes = purging.as_ref().is_none_or(|purging| !purging.is_standby);
-        for (done, key) in keys.into_iter().enumerate().filter(|_| deletes) {
+        for (done, key) in keys.into_iter().enumerate() {
             match if_revision.map(Condition::Revision) {
                 None => client.delete(key).await.map_err(|error| partway(done, error))?,
                 Some(condition) if client.delete_if(key.clone(), condition).await? => {}
@@ -167,10 +166,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } else {
         let purging =
             if purge { Some(Purging::announce(target, std::slice::from_ref(&range)).await?) } else { None };
-        if purging.as_ref().is_none_or(|purging| !purging.is_standby) {
-            erase(target, &range).await?;
-            note(format!("Removed the records in {shown}."));
-        }
+        erase(target, &range).await?;
+        note(format!("Removed the records in {shown}."));
         if let Some(purging) = purging {
             purging.finish(wait).await?;
         }

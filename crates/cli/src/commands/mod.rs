@@ -34,7 +34,6 @@ mod scan;
 mod set;
 mod sidecar;
 mod snapshot;
-mod standby;
 mod status;
 mod table;
 mod upgrade;
@@ -148,9 +147,6 @@ pub enum Command {
     /// It first reads the whole backup, and changes nothing if any of it is damaged or missing, or if the cluster
     /// holds other records. If it is interrupted, the same command writes the rest.
     Restore(restore::Args),
-    /// Keep a second site current from the first one's backup, and have it take over
-    #[command(after_help = standby::EXAMPLE)]
-    Standby(standby::Args),
     /// Bring back the records that have been deleted since a snapshot
     ///
     /// It first counts what has changed, and asks. It leaves every record that has been written since, unless
@@ -255,7 +251,6 @@ impl Command {
             Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),
-            Command::Standby(args) => standby::run(target, args),
             Command::Rewind(args) => block_on(rewind::run(target, args)),
             Command::Release(args) => block_on(release::run(target, args)),
             Command::Expire(args) => block_on(expire::run(target, args)),

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use rightlink_access::Credentials;
-use rightlink_client::{ClusterAddress, SiteFinder};
 use rightlink_gateway::Gateway;
 use rightlink_server::{LogFormat, ProxyMonitor, ProxyOptions, Web};
 
@@ -15,8 +14,6 @@ use crate::target::Target;
 
 /// A longer wait would make clients take the proxy for a silent one.
 const MAX_GATHER: Duration = Duration::from_millis(50);
-/// How often a proxy with two sites asks the one that it does not serve whether that has taken over.
-const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,14 +58,6 @@ fn own_address(listen: &str, target: &Target) -> Result<String> {
     Ok(format!("{}:{}", if socket.is_ipv4() { "127.0.0.1" } else { "[::1]" }, socket.port()))
 }
 
-/// Waits until another site has taken over.
-async fn next_site(finder: &mut SiteFinder) -> Result<ClusterAddress> {
-    while !finder.survey().await {
-        tokio::time::sleep(SURVEY_INTERVAL).await;
-    }
-    Ok(finder.site().clone())
-}
-
 pub fn run(
     target: &Target,
     Args { listen, advertise, gather, insecure, trial, require_cluster_id, log_json }: Args,
@@ -79,46 +68,34 @@ pub fn run(
         .map(|dir| Credentials::load_for_proxy(dir, &address))
         .transpose()
         .map_err(at_start)?;
-    let mut finder = Some(target.whole_address()?)
-        .filter(|whole| whole.standby.is_some())
-        .map(|whole| SiteFinder::new(&whole, tls.clone()));
-    let (site, is_adopted) = block_on(async {
-        if let Some(finder) = &mut finder {
-            finder.survey().await;
-            return Ok((finder.site().clone(), false));
-        }
-        let (hosts, binding) = (target.addresses()?, target.binding()?);
-        binding.compare(&hosts, target.timeout, tls.as_ref()).await?;
-        Ok((ClusterAddress { id: binding.cluster(), hosts, standby: None }, target.cluster_id()?.is_none()))
-    })?;
+    let (machines, binding) = (target.addresses()?, target.binding()?);
+    block_on(async { Ok(binding.compare(&machines, target.timeout, tls.as_ref()).await?) })?;
 
-    let options_for = move |site: ClusterAddress| {
-        let monitor = ProxyMonitor::default();
-        let gateway = Gateway::new(rightlink_gateway::Options {
-            hosts: vec![listen.clone(), address.clone()],
-            address: address.clone(),
-            threads: std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2),
-            requires_cluster_id: require_cluster_id,
-            tls: tls.clone(),
-            proxy: Some(monitor.clone()),
-        });
-        ProxyOptions {
-            listen: listen.clone(),
-            advertise: Some(address.clone()),
-            machines: site.hosts,
-            cluster: site.id,
-            is_adopted,
-            gather,
-            tls: tls.clone(),
-            insecure,
-            trial,
-            web: Some(Web::new(move |caller| gateway.serve(caller))),
-            monitor,
-        }
+    let monitor = ProxyMonitor::default();
+    let gateway = Gateway::new(rightlink_gateway::Options {
+        hosts: vec![listen.clone(), address.clone()],
+        address: address.clone(),
+        threads: std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2),
+        requires_cluster_id: require_cluster_id,
+        tls: tls.clone(),
+        proxy: Some(monitor.clone()),
+    });
+    let web = Some(Web::new(move |caller| gateway.serve(caller)));
+    let (advertise, cluster) = (Some(address), binding.cluster());
+    let options = ProxyOptions {
+        listen,
+        advertise,
+        machines,
+        cluster,
+        is_adopted: target.cluster_id()?.is_none(),
+        gather,
+        tls,
+        insecure,
+        trial,
+        web,
+        monitor,
     };
-    let options = options_for(site);
-    let moves = std::iter::from_fn(move || block_on(next_site(finder.as_mut()?)).ok()).map(options_for);
     crate::memory::keep_warm(usize::MAX);
-    rightlink_server::run_proxy(options, moves, if log_json { LogFormat::Json } else { LogFormat::Text })
+    rightlink_server::run_proxy(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
 }

@@ -4,7 +4,7 @@ use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use rightlink_census::{Census, Presence, diagnosis, sum_counters, total};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ReplicaStatus;
-use rightlink_protocol::roster::{Role, Stage};
+use rightlink_protocol::roster::Stage;
 use rightlink_protocol::storage::WatermarkPlace;
 use rightlink_protocol::traffic::busiest_depots;
 use serde_json::{Value, json};
@@ -94,7 +94,6 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "retention_depots": census.roster.settings.retention.as_ref().map(|retention| retention.depots.to_string()),
         "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
         "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
-        "site": site(census),
         "parcel_index": census.parcel_index().map(|index| json!({"records_left": index.records_left, "lag_ms": index.lag.map(|lag| lag.as_millis() as u64)})),
         "max_hold_ms": census.roster.max_hold().as_millis() as u64,
         "holds": census.roster.holds().map(|(name, hold)| json!({"name": name, "age_ms": census.age_of(hold).map(|age| age.as_millis() as u64), "lapsed": census.lapse_of(hold).is_some()})).collect::<Vec<_>>(),
@@ -108,19 +107,6 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "group_details": details.collect::<Vec<_>>(),
         "busiest_depots": busiest(census, DEPOTS_IN_JSON).iter().map(|(depot, rate)| json!({"depot": depot, "load": rate})).collect::<Vec<_>>(),
         "counters": census.counters(),
-    })
-}
-
-fn site(census: &Census) -> Value {
-    let site = census.roster.site();
-    json!({
-        "role": site.role.name(),
-        "generation": site.generation(),
-        "follows": site.standby().map(|standby| standby.source.cluster.to_string()),
-        "complete_to_micros": census.roster.reached().map(|reached| reached.point.complete_to.0),
-        "lag_ms": census.standby_lag().map(|lag| lag.as_millis() as u64),
-        "trouble": site.standby().and_then(|standby| standby.trouble.as_ref()),
-        "is_saved": if let Role::Retired { is_saved, .. } = site.role { Some(is_saved) } else { None },
     })
 }
 
@@ -157,12 +143,7 @@ fn to_text(census: &Census, notes: &[String]) -> String {
     let holds = census.roster.holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
     let holds: String = holds.map(|(name, _)| format!("\nExpiry waits for {name}.")).collect();
     let index = census.parcel_index().map(|index| format!("\nThe parcel index is {}.", index.in_words()));
-    let site = census.site_in_words().map(|words| format!("\n{words}"));
-    let summary = summary(census)
-        + &site.unwrap_or_default()
-        + &index.unwrap_or_default()
-        + &backup.unwrap_or_default()
-        + &holds;
+    let summary = summary(census) + &index.unwrap_or_default() + &backup.unwrap_or_default() + &holds;
     let shown = |(depot, rate): &(u32, u64)| format!("{depot} ({}/s)", HumanCount(*rate));
     let summary = match &Vec::from_iter(busiest(census, DEPOTS_IN_TEXT).iter().map(shown))[..] {
         [] => summary,

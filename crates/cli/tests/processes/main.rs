@@ -61,7 +61,6 @@ mod slow_links;
 mod snapshots;
 mod split_storm;
 mod stale_seeds;
-mod standby;
 mod support;
 mod surprises;
 mod system_calls;

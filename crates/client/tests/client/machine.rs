@@ -127,8 +127,7 @@ impl State {
             | Write::Reserve { .. }
             | Write::Conditional(_)
             | Write::Fill(_)
-            | Write::Atomic(_)
-            | Write::Mirror(_) => {
+            | Write::Atomic(_) => {
                 unreachable!("no test sends one")
             }
             Write::Delete { key } => drop(self.records.remove(&key)),

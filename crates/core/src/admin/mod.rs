@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Revision};
-use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome, Turn};
+use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
@@ -179,13 +179,6 @@ pub enum AdminRequest {
     TryDisk,
     /// The roster, for a machine that has restarted. It fails as busy while that machine's removal is not on the disk. Needs format 11.
     RosterFor(MachineId),
-    /// Whether this cluster is the primary, by this machine's copy of the roster. Any machine will do, and any role may ask.
-    Site,
-    /// Changes the site's state, if this is still its turn. Any machine will do. This and the next need format 11.
-    ChangeSite(Turn, Box<crate::roster::SiteChange>),
-    /// Opens a snapshot of the present records of these keys, even in a standby, once their groups have logged this turn. It is
-    /// answered with [`Outcome::Snapshots`]. Any machine will do.
-    OpenInTurn(Turn, Fences),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -290,7 +283,6 @@ pub enum AdminReply {
     RevokedAtFounding(BTreeSet<String>),
     Tables(Vec<crate::roster::Table>),
     Purge(PurgeProgress),
-    Site(crate::roster::SiteStatus),
 }
 
 /// Where a group's revisions stand.
@@ -317,8 +309,6 @@ impl AdminRequest {
                 | AdminRequest::Tables(_)
                 | AdminRequest::TryDisk
                 | AdminRequest::RosterFor(_)
-                | AdminRequest::Site
-                | AdminRequest::OpenInTurn(..)
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }
                 | AdminRequest::RunDigests { .. }
@@ -349,7 +339,6 @@ impl AdminRequest {
                     | Announce { .. }
                     | AdminRequest::Purge(_)
                     | AdminRequest::Unindex(_)
-                    | AdminRequest::ChangeSite(..)
                     | AdminRequest::RaiseRevisions { .. }
                     | AdminRequest::RaiseRevisionBase { .. }
             )

@@ -45,7 +45,7 @@ impl AdminRequest {
             Draft(_) | Found(_) | Join(_) | Seeds => false,
             // The request itself names the cluster that is left, which must be that of `--leave-cluster`.
             _ if self.is_for_fork() => false,
-            Nodes { .. } | Copies { .. } | Naming(_) | AdminRequest::OpenInTurn(..) => true,
+            Nodes { .. } | Copies { .. } | Naming(_) => true,
             _ => !self.only_reads(),
         }
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::recovery::{ForkRequest, GroupRequest, RecoveryRequest};
 use crate::admin::{AdminRequest, Chore, Setting, UpgradeRequest};
 use crate::roster::Roster;
-use crate::roster::{SiteChange, TableChange};
+use crate::roster::TableChange;
 use crate::{ClusterId, Format, MachineId, TimeOfDay};
 
 /// What somebody has asked for.
@@ -43,8 +43,6 @@ pub enum Act {
     /// This is no request, but the effect of one: a step of a range delete has emptied these keys, at this revision. It tells
     /// which requests are the steps of one range delete. It needs format 9.
     Erased(Fences, Revision),
-    /// A change of the site's role, in words. It needs format 10.
-    Site(String),
 }
 
 const ERASED: &str = "erased";
@@ -98,22 +96,6 @@ impl Act {
             // Every `check` asks for this again and again. It only puts off a change in how records are stored.
             Hold(Chore::Sealing, _) => return None,
             &Hold(chore, span) => Act::Hold(chore, span),
-            ChangeSite(_, change) => Act::Site(match &**change {
-                SiteChange::Aim { source, is_fill: true, .. } => {
-                    format!("fill from cluster {}", source.cluster)
-                }
-                SiteChange::Promote => "promote".into(),
-                SiteChange::Pause { to, .. } => format!("pause for cluster {to}"),
-                SiteChange::Retire { to } => format!("give way to cluster {to}"),
-                SiteChange::Reinstate => "reinstate".into(),
-                // These are the steps of following, or end a pause as time would.
-                SiteChange::Aim { .. }
-                | SiteChange::Report(_)
-                | SiteChange::Reach(..)
-                | SiteChange::Trouble(_)
-                | SiteChange::Resume
-                | SiteChange::Saved => return None,
-            }),
             // Each is named, so that whoever adds a request has to decide whether it is recorded.
             Upgrade(UpgradeRequest::Status)
             | Roster
@@ -146,8 +128,6 @@ impl Act {
             | Naming(_)
             | Purge(_)
             | Unindex(_)
-            | Site
-            | OpenInTurn(..)
             | NoteBackup(_) => return None,
         })
     }
@@ -201,7 +181,6 @@ impl Act {
             Act::Fork { .. } => "fork",
             Act::Upgrade(_) => "upgrade",
             Act::Hold(..) => "hold",
-            Act::Site(_) => "standby",
             Act::Announced(Announcement::Restore { .. }) => "restore",
             Act::Announced(Announcement::Purge { .. }) => "purge",
             Act::Announced(Announcement::IssueCertificate { .. }) => "cert-issue",

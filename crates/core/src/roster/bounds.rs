@@ -30,7 +30,6 @@ impl Change {
             Change::Set(Setting::MaxHold(Duration::ZERO)) => Ok(()),
             Change::Set(Setting::MaxHold(span)) => check_span("max-hold", *span),
             Change::Set(Setting::Release(name)) | Change::Hold(name, _) => holds::check_name(name),
-            Change::Site(_, change) => change.validate(),
             // These are checked against the roster that they find.
             Change::Set(Setting::Revoke(_) | Setting::Reinstate(_) | Setting::ParcelIndex(_))
             | Change::Drain(_)

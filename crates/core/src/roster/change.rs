@@ -109,8 +109,6 @@ pub enum Change {
     Stays(GroupId),
     /// From a machine whose capacity, or the size of a group that it leads, is not as listed. Needs format 11.
     Measure(MachineId, Measurements),
-    /// From an operator, a follower or a backup, which has seen this turn. Needs format 11.
-    Site(rightlink_wire::Turn, Box<super::SiteChange>),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -159,8 +157,21 @@ impl Roster {
     fn make(&mut self, change: Change) -> Result<(), String> {
         match change {
             Change::Join(applicant) => growth::admit(self, &applicant),
-            Change::Set(setting) => self.require_own(&setting).and_then(|()| self.set(setting))?,
-            Change::Site(turn, change) => self.change_site(turn, *change)?,
+            Change::Set(Setting::RepairAfter(span)) => self.settings.repair_after = span,
+            Change::Set(Setting::Retention(Some(new))) if new.depots.runs() > MAX_DEPOT_RUNS => {
+                return Err(format!("a retention can name at most {MAX_DEPOT_RUNS} separate runs of depots"));
+            }
+            Change::Set(Setting::Retention(retention)) => {
+                let is_counted = self.format() >= Format::V9 && self.settings.retention != retention;
+                self.ext.retention_changes += u64::from(is_counted);
+                self.settings.retention = retention
+            }
+            Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
+            Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
+            Change::Set(Setting::ParcelIndex(on)) => self.switch_parcel_index(on)?,
+            Change::Set(Setting::MaxHold(span)) => self.set_max_hold(span)?,
+            Change::Set(Setting::Release(name)) => self.release(&name),
+            Change::Set(Setting::Table(name, change)) => self.change_table(name, change)?,
             Change::Hold(name, hold) => self.place_hold(name, hold)?,
             Change::Drain(machine) => drain::begin(self, machine)?,
             Change::DrainOnto { machine, staying } => {
@@ -234,27 +245,6 @@ impl Roster {
                 self.raise_revision_base(past.max(revision_at(time)), now)
             }
             Change::Activate(format) => self.activate(format)?,
-        }
-        Ok(())
-    }
-
-    pub(super) fn set(&mut self, setting: Setting) -> Result<(), String> {
-        match setting {
-            Setting::RepairAfter(span) => self.settings.repair_after = span,
-            Setting::Retention(Some(new)) if new.depots.runs() > MAX_DEPOT_RUNS => {
-                return Err(format!("a retention can name at most {MAX_DEPOT_RUNS} separate runs of depots"));
-            }
-            Setting::Retention(retention) => {
-                let is_counted = self.format() >= Format::V9 && self.settings.retention != retention;
-                self.ext.retention_changes += u64::from(is_counted);
-                self.settings.retention = retention
-            }
-            Setting::Revoke(name) => self.revoke(name)?,
-            Setting::Reinstate(name) => _ = self.settings.revoked.remove(&name),
-            Setting::ParcelIndex(on) => self.switch_parcel_index(on)?,
-            Setting::MaxHold(span) => self.set_max_hold(span)?,
-            Setting::Release(name) => self.release(&name),
-            Setting::Table(name, change) => self.change_table(name, change)?,
         }
         Ok(())
     }

@@ -15,7 +15,6 @@
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `tables` | which tables there are |
-//! | `site` | whether the cluster is the primary or a standby |
 //! | `holds` | for which readers expiry waits |
 //! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
@@ -45,7 +44,6 @@ mod repair;
 pub(crate) mod retention;
 pub mod revision_base;
 mod shards;
-mod site;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -83,10 +81,6 @@ pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use self::revision_base::RevisionBase;
 pub use self::shards::MAX_SHARDS;
-pub use self::site::{
-    BackupPoint, Duty, Mandate, Reached, Role, Site, SiteChange, SiteStatus, Source, Standby, Succession,
-    Target,
-};
 pub use self::tables::{Catalogue, Table, TableChange, check_table_name, no_such_table};
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
@@ -147,7 +141,6 @@ extension! {
         63 => holds: Holds,
         64 => max_hold: Option<Duration>,
         80 => tables: Catalogue,
-        81 => site: Site,
         110 => capacities: Option<Capacities>,
     }
 }

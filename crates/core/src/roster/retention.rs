@@ -71,11 +71,6 @@ impl Retention {
         Retention { span, depots, anchor, ext: RetentionExt::default() }
     }
 
-    /// Whether the two differ at most in when they were set, and in how they were typed.
-    pub fn keeps_same(&self, other: &Retention) -> bool {
-        (self.span, &self.depots, self.ext.table) == (other.span, &other.depots, other.ext.table)
-    }
-
     /// Returns the span as it was typed, such as `120d`, so that an auditor can match it with a policy. A span whose text was
     /// not kept is given in the largest unit that divides it.
     pub fn span_text(&self) -> String {

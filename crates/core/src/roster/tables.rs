@@ -67,10 +67,6 @@ impl Catalogue {
         self.tables.get(&id)
     }
 
-    pub fn retentions_mut(&mut self) -> impl Iterator<Item = &mut Retention> {
-        self.tables.values_mut().flat_map(|table| &mut table.retention)
-    }
-
     pub fn named(&self, name: &str) -> Option<&Table> {
         self.iter().find(|table| table.name == name)
     }

@@ -148,12 +148,6 @@ impl Page<'_> {
         let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
         self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
         self.gauge("cluster_machines", "Machines in the roster", roster.node_count() as f64)?;
-        let site = roster.site();
-        self.gauge("site_primary", "Whether its cluster takes clients' writes", site.is_primary().into())?;
-        self.gauge("site_standby", "Whether its cluster is a standby", site.standby().is_some().into())?;
-        let complete_to = roster.reached().map(|reached| reached.point.complete_to).unwrap_or_default();
-        let help = "The standby has every write from before this time, in seconds since 1970. Zero unless it is one, and is filled";
-        self.gauge("standby_complete_to_seconds", help, complete_to.since_1970().as_secs_f64())?;
         if let Some(time) = roster.ext.backed_up {
             let help = "The newest backup has every write from before this time, in seconds since 1970";
             self.gauge("backup_complete_to_seconds", help, time.since_1970().as_secs_f64())?;

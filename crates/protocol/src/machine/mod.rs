@@ -21,7 +21,6 @@ mod replicas;
 mod requests;
 mod room;
 mod shards;
-mod site;
 pub(crate) mod snapshots;
 mod summaries;
 #[cfg(test)]

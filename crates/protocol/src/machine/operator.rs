@@ -1,10 +1,7 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
-use rightlink_wire::{
-    Explanation, Failure, FailureKind, Outcome, Reason, Response, Route, SnapshotWish, Snapshots, Validity,
-    words,
-};
+use rightlink_wire::{Explanation, Failure, FailureKind, Outcome, Reason, Response, Route, Validity, words};
 
 use super::Machine;
 use super::placement::Placement;
@@ -29,16 +26,13 @@ use crate::message::query::{Ask, Origin, Query, Question};
 use crate::ops::index::entry;
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
-use crate::roster::{Change, Hold, Place, SiteChange, is_roster_group};
+use crate::roster::{Change, Hold, Place, is_roster_group};
 use crate::routing::Owner;
 
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
 const EXTENTS_PER_PAGE: usize = 32;
 /// A machine that is cut off from more groups than this is reported all the same.
 const UNREACHABLE_GROUPS_SHOWN: usize = 8;
-
-/// For how long a snapshot that is opened in a turn is kept, unless it is renewed or becomes a standby's point.
-const LEASE_IN_TURN: std::time::Duration = std::time::Duration::from_secs(120);
 
 /// A request of a few bytes can ask for a report of a megabyte. One party is given this much of those between two polls.
 const REPORT_BYTES_A_POLL: usize = 8 << 20;
@@ -231,22 +225,6 @@ impl Machine {
                     }
                     None => change(Change::Set(Setting::Release(name))),
                 }
-            }
-            AdminRequest::Site => Sequel::Reply(AdminReply::Site(roster.site().status())),
-            AdminRequest::ChangeSite(turn, mut wish) => {
-                roster.require(Format::V10, "a standby").map_err(invalid)?;
-                if let SiteChange::Pause { until, .. } = &mut *wish {
-                    until.0 =
-                        self.env.clock.read(self.env.now).0 + SiteChange::LONGEST_PAUSE.as_millis() as u64;
-                }
-                change(Change::Site(turn, wish))
-            }
-            AdminRequest::OpenInTurn(turn, keys) => {
-                roster.require(Format::V10, "a snapshot").map_err(invalid)?;
-                check_range(&keys)?;
-                let request = Snapshots::of(&keys, SnapshotWish::Open(LEASE_IN_TURN));
-                self.snapshot_rounds.begin(asker, &request, Some(turn), &mut self.env);
-                Sequel::Inspecting
             }
             AdminRequest::NoteBackup(age) => {
                 let now = self.env.time_of_day;

@@ -7,8 +7,8 @@ use rightlink_wire::{
     Declaration, Failure, FailureKind, Op, Outcome, Request, Response, Route, Seen, Server,
 };
 
+use super::Machine;
 use super::identity::rivals::refusal_while_aside;
-use super::{Machine, site};
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::env::{Context, Network};
@@ -79,9 +79,6 @@ impl Machine {
         if let Some(outcome) = op.outcome_if_empty().or_else(|| confine(op, scope, &self.env.roster)) {
             return self.env.reply(client, id, outcome);
         }
-        if let Some(refusal) = site::admit(op, scope, seen, &self.env.roster) {
-            return self.env.reply(client, id, refusal);
-        }
         let deadline = match self.intake.admit(now, time_left) {
             Ok(at) => Deadline { at, not_after: validity.not_after },
             Err(refusal) => return self.env.reply(client, id, refusal),
@@ -95,7 +92,7 @@ impl Machine {
         }
 
         if let Op::Snapshots(request) = op {
-            return self.snapshot_rounds.begin((client, id), request, None, &mut self.env);
+            return self.snapshot_rounds.begin((client, id), request, &mut self.env);
         }
 
         if let Op::Sweep(request) = op

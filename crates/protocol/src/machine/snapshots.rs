@@ -16,7 +16,6 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Level, Revision};
 use rightlink_wire::{
     Epoch, Failure, FailureKind, OpenSnapshot, Outcome, Snapshot, SnapshotId, SnapshotWish, Snapshots, Stamp,
-    Turn,
 };
 
 use self::tiling::{Tiling, Verdict};
@@ -59,8 +58,6 @@ struct Request {
     keys: Fences,
     /// For how long the snapshot is to be kept.
     keep: Duration,
-    /// See [`AdminRequest::OpenInTurn`](crate::admin::AdminRequest::OpenInTurn).
-    turn: Option<Turn>,
     began: Time,
     /// How often the rounds have begun again.
     restarts: u32,
@@ -83,13 +80,7 @@ enum Progress {
 }
 
 impl SnapshotRounds {
-    pub fn begin(
-        &mut self,
-        asker: (ClientId, u64),
-        request: &Snapshots,
-        turn: Option<Turn>,
-        env: &mut Network,
-    ) {
+    pub fn begin(&mut self, asker: (ClientId, u64), request: &Snapshots, env: &mut Network) {
         let (step, keep) = match request.wish {
             SnapshotWish::Open(keep) => (PinStep::Collect, keep),
             SnapshotWish::Keep(id, keep) => {
@@ -111,7 +102,7 @@ impl SnapshotRounds {
             let reason = "this machine is opening as many snapshots as it can";
             return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Busy, reason));
         }
-        let request = Request { turn, ..Request::new(Some(asker), request.keys(), step, keep, env) };
+        let request = Request::new(Some(asker), request.keys(), step, keep, env);
         self.schedule(request, Duration::ZERO, env);
     }
 
@@ -228,7 +219,6 @@ impl Request {
             tiling: Tiling::new(keys.clone(), &[], BTreeSet::new()),
             keys,
             keep,
-            turn: None,
             began: env.now,
             restarts: 0,
             step,
@@ -257,8 +247,7 @@ impl Request {
         });
         let before = searches.len();
         searches.extend(groups.map(|group| {
-            let (step, turn) = (self.step.clone(), self.turn.unwrap_or_default());
-            let ask = PinAsk { group, keys: keys.clone(), wants_extents, step, turn };
+            let ask = PinAsk { group, keys: keys.clone(), wants_extents, step: self.step.clone() };
             (Owner::Round(pass, group), Ask::Pin(Box::new(ask)))
         }));
         self.progress = Progress::Awaiting(searches.len() - before);
@@ -307,13 +296,9 @@ impl Request {
         };
         match &self.step {
             PinStep::Collect => {
-                // A standby's present records may lie between two points, so its clients' snapshots are of the last one.
-                let revision = match env.roster.reached().filter(|_| self.turn.is_none()) {
-                    Some(reached) => reached.revision,
-                    None => Revision(
-                        (self.last_revision.0 + ((LEAP / 2) << self.restarts.min(4))).next_multiple_of(LEAP),
-                    ),
-                };
+                let revision = Revision(
+                    (self.last_revision.0 + ((LEAP / 2) << self.restarts.min(4))).next_multiple_of(LEAP),
+                );
                 let ceiling = env.roster.revision_ceiling(now);
                 if self.last_revision <= ceiling && revision.0 + BELOW_CEILING > ceiling.0 {
                     let reason = "snapshots are being opened faster than the cluster allows";

@@ -1,7 +1,7 @@
 //! What groups are asked when a snapshot is opened, kept or listed.
 
 use rightlink_tree::{Fences, GroupId, Revision};
-use rightlink_wire::{SnapshotId, Stamp, Turn};
+use rightlink_wire::{SnapshotId, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Pin;
@@ -14,8 +14,6 @@ pub struct PinAsk {
     /// Whether the report is to list the group's ranges among those keys.
     pub wants_extents: bool,
     pub step: PinStep,
-    /// The group answers once it has logged this turn.
-    pub turn: Turn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

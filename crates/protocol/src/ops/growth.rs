@@ -16,19 +16,18 @@ impl Command<'_> {
     /// Returns what this command adds to the store. No arm is a wildcard, so that a new command cannot be overlooked.
     pub fn growth(&self) -> Growth {
         match self {
-            Command::Logged(write)
-            | Command::Conditional(write)
-            | Command::Proxied(write, ..)
-            | Command::Mirrored(write, _) => match write.effect {
-                WriteEffect::Put { .. } | WriteEffect::Fill { .. } | WriteEffect::Atomic { .. } => {
-                    Growth::Records
+            Command::Logged(write) | Command::Conditional(write) | Command::Proxied(write, ..) => {
+                match write.effect {
+                    WriteEffect::Put { .. } | WriteEffect::Fill { .. } | WriteEffect::Atomic { .. } => {
+                        Growth::Records
+                    }
+                    WriteEffect::Delete { .. } => Growth::Tombstones,
+                    WriteEffect::Keep { .. }
+                    | WriteEffect::Unmet { .. }
+                    | WriteEffect::Clear(_)
+                    | WriteEffect::ClearInPlace(_) => Growth::Slight,
                 }
-                WriteEffect::Delete { .. } => Growth::Tombstones,
-                WriteEffect::Keep { .. }
-                | WriteEffect::Unmet { .. }
-                | WriteEffect::Clear(_)
-                | WriteEffect::ClearInPlace(_) => Growth::Slight,
-            },
+            }
             Command::Write { value: Some(_), .. }
             | Command::PutIfAbsent { value: Some(_), .. }
             | Command::Index(IndexCommand::Store(..) | IndexCommand::StorePacked(..))
@@ -52,7 +51,6 @@ impl Command<'_> {
             | Command::Purge(_)
             | Command::Forget(..)
             | Command::Pin(_)
-            | Command::Mandate(_)
             | Command::EmptyLeaving(_)
             | Command::ForgetSessions { .. }
             | Command::Split(_)

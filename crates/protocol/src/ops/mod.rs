@@ -128,10 +128,6 @@ pub enum Command<'a> {
     Purge(Fences),
     /// Takes the group's counter and its lineage up to those of another group. It needs format 10.
     CatchUp(Revision, rightlink_wire::Lineage),
-    /// Needs format 10.
-    Mandate(crate::roster::Mandate),
-    /// A standby's write, for this turn. It needs format 10. [`commands`] reads it as [`Command::Logged`].
-    Mirrored(#[serde(borrow)] LoggedWrite<'a>, rightlink_wire::Turn),
 }
 
 #[cfg(test)]
@@ -220,7 +216,6 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         | Command::Clear { .. }
         | Command::Conditional(_)
         | Command::Proxied(..)
-        | Command::Mirrored(..)
         | Command::ClearInPlace(..) => apply(logged::normalize(command), at, state, limits),
         Command::Revoked(list) => {
             state.ledger.sessions.revoke(list);
@@ -275,10 +270,6 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         }
         Command::Index(command) => command.apply(at, state),
         Command::Pin(command) => command.apply(&mut state.ledger),
-        Command::Mandate(mandate) => {
-            records::mandate::adopt(mandate, &mut state.ledger);
-            Applied::Nothing
-        }
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),
@@ -291,12 +282,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
 fn a_write_begins_with_its_tag() {
     let id = WriteId { session: rightlink_wire::SessionId(1), number: 1, stamp: Stamp(1), settled_below: 1 };
     let attempt = crate::state::Attempt::new(id, Some(rightlink_wire::Via::DIRECT));
-    let write = LoggedWrite {
-        attempt,
-        effect: WriteEffect::Keep { key: b"" },
-        is_conditional: false,
-        digest: None,
-        turn: Default::default(),
-    };
+    let write =
+        LoggedWrite { attempt, effect: WriteEffect::Keep { key: b"" }, is_conditional: false, digest: None };
     assert_eq!(codec::encode(&Command::Logged(write))[0], LOGGED_TAG);
 }

@@ -147,7 +147,6 @@ mod tests {
             effect: WriteEffect::Put { key: b"k", value: b"v" },
             is_conditional: false,
             digest: None,
-            turn: Default::default(),
         })
     }
 

@@ -407,7 +407,6 @@ fn suits_any_machine(request: &[u8]) -> bool {
         Ok(Roster
             | Revocations { .. }
             | AdminRequest::Tables(_)
-            | AdminRequest::Site
             | Scatter(_)
             | AdminRequest::PlaceEdges(_)
             | Announce { .. }

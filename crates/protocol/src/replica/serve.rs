@@ -14,7 +14,7 @@ use crate::ops::records::at_snapshot::View;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{at_snapshot, changes, filtered, mandate, summary, sweep};
+use crate::ops::records::{at_snapshot, changes, filtered, summary, sweep};
 use crate::state::GroupState;
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
@@ -54,9 +54,6 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 
 #[inline]
 fn read_for_client(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
-    if mandate::hides(op, &state.ledger) {
-        return Ok(mandate::given_way());
-    }
     let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(&**read), &read.op) } else { (None, op) };
     match op {
         Op::Filtered(request) => {

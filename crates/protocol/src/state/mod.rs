@@ -93,7 +93,6 @@ extension! {
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
         80 => pub pins: Pins,
-        81 => pub mandate: crate::roster::Mandate,
         40 => pub rebuilt: RebuiltRanges,
         /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
         41 => pub committed: Option<(Index, Revision)>,
@@ -114,22 +113,11 @@ const _: fn(GroupMeta) = |ledger| {
         removals,
         pins,
         rebuilt,
-        mandate,
         committed,
         descent,
     } = ext;
-    let _travels = (
-        sessions,
-        last_revision,
-        indexed,
-        entries_lost_in,
-        givers,
-        removals,
-        rebuilt,
-        descent,
-        pins,
-        mandate,
-    );
+    let _travels =
+        (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
     let _stays = (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed);
 };
 

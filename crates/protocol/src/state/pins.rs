@@ -119,8 +119,8 @@ impl Pins {
         }
     }
 
-    /// Releases those whose time had run out by `now`, except for the one that is `kept`.
-    pub fn lapse(&mut self, now: Stamp, kept: Option<SnapshotId>) {
-        self.held.retain(|held| held.pin.until >= now || Some(held.pin.snapshot.id) == kept);
+    /// Releases those whose time had run out by `now`.
+    pub fn lapse(&mut self, now: Stamp) {
+        self.held.retain(|held| held.pin.until >= now);
     }
 }

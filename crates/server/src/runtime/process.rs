@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::mpsc;
 use std::{env, mem, panic, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -15,7 +14,7 @@ use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::server::Ending;
-use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError};
+use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
 /// Lines beyond these are dropped.
 const UNWRITTEN_LINES: usize = 1024;
@@ -46,8 +45,7 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     let program = env::current_exe();
     let io_threads = io_threads(options.is_small())?;
     let server = Server::open(options, io_threads)?;
-    let stopper = server.stopper();
-    stop_on_signal(signals, move || stopper.stop())?;
+    stop_on_signal(signals, server.stopper())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
     let Ending::Forked = server.serve_then(mem::forget)? else { return Ok(()) };
     drop(flush_on_drop);
@@ -57,33 +55,12 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     Err(ServerError::while_trying_to("start again in the new cluster")(error))
 }
 
-/// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`]. Whenever `moves` gives other options, as for another
-/// site, it begins again with those.
-pub fn run_proxy(
-    options: ProxyOptions,
-    moves: impl Iterator<Item = ProxyOptions> + Send + 'static,
-    log: LogFormat,
-) -> Result<(), ServerError> {
+/// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
+pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let (moved, mut orders) = mpsc::channel();
-    let signalled = moved.clone();
-    stop_on_signal(signals, move || _ = signalled.send(None))?;
-    thread::spawn(move || moves.for_each(|options| _ = moved.send(Some(options))));
-    let mut next = Some(options);
-    while let Some(options) = next.take() {
-        let proxy = ProxyServer::open(options, io_threads(false)?)?;
-        let (stopper, orders, order) = (proxy.stopper(), &mut orders, &mut next);
-        thread::scope(|scope| {
-            scope.spawn(move || {
-                *order = orders.recv().ok().flatten();
-                stopper.stop();
-            });
-            proxy.serve();
-        });
-        if let Some(ProxyOptions { cluster: Some(cluster), .. }) = &next {
-            tracing::warn!(event = "moved", %cluster, "another site has taken over, and is served from now on");
-        }
-    }
+    let proxy = ProxyServer::open(options, io_threads(false)?)?;
+    stop_on_signal(signals, proxy.stopper())?;
+    proxy.serve();
     Ok(())
 }
 
@@ -96,7 +73,7 @@ fn take_over_process(log: LogFormat) -> Result<(WorkerGuard, Signals), ServerErr
     Ok((flush_on_drop, signals))
 }
 
-fn stop_on_signal(mut signals: Signals, obey: impl Fn() + Send + 'static) -> Result<(), ServerError> {
+fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerError> {
     let stop = move || {
         for signal in signals.forever() {
             match signal {
@@ -104,7 +81,7 @@ fn stop_on_signal(mut signals: Signals, obey: impl Fn() + Send + 'static) -> Res
                 SIGHUP => tracing::info!(
                     "SIGHUP changes nothing: certificates are read every second, and settings at a start"
                 ),
-                _ => obey(),
+                _ => stopper.stop(),
             }
         }
     };

@@ -57,7 +57,6 @@ mod set_aside;
 mod settling;
 mod shards;
 mod silence;
-mod sites;
 mod slow_handoffs;
 mod slow_machines;
 mod small_zones;

@@ -4,13 +4,12 @@ use rightlink_tree::Rows;
 
 use super::response::{fact_from_proto, fact_to_proto, failure_from_proto, failure_to_proto};
 use super::{snapshot, summary, sweep};
-use crate::proto::mirror::Change as ProtoChange;
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Condition, Conditional, Fill, Filtered, Mirror, MirrorChange, Op, Outcome, Page, Revision, Scan, Turn,
-    WireError, Write, WriteId, proto,
+    Condition, Conditional, Fill, Filtered, Op, Outcome, Page, Revision, Scan, WireError, Write, WriteId,
+    proto,
 };
 
 pub(super) fn op_to_proto(op: Op) -> ProtoOp {
@@ -34,13 +33,6 @@ pub(super) fn op_to_proto(op: Op) -> ProtoOp {
         Op::Write { write: Write::Reserve { key }, .. } => ProtoOp::Reserve(key),
         Op::Write { write: Write::Fill(fill), .. } => ProtoOp::Fill(fill.rows().packed().clone()),
         Op::Write { write: Write::Atomic(atomic), .. } => ProtoOp::Atomic((*atomic).into()),
-        Op::Write { write: Write::Mirror(mirror), .. } => {
-            let change = Some(match mirror.change {
-                MirrorChange::Steps(steps) => ProtoChange::Steps(steps.into()),
-                MirrorChange::Clear { from, to } => ProtoChange::Clear(proto::Range { from, to }),
-            });
-            ProtoOp::Mirror(proto::Mirror { turn: mirror.turn.0, change })
-        }
         Op::Write { write: Write::Conditional(write), id } => {
             let condition = Some(match write.condition {
                 None => return op_to_proto(Op::Write { id, write: write.into_plain() }),
@@ -98,13 +90,6 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         }
         ProtoOp::Fill(rows) => Op::Write { id, write: Write::Fill(Fill::new(rows.try_into().ok()?)) },
         ProtoOp::Atomic(steps) => Op::Write { id, write: Write::Atomic(Box::new(steps.try_into().ok()?)) },
-        ProtoOp::Mirror(proto::Mirror { turn, change }) => {
-            let change = match change? {
-                ProtoChange::Steps(steps) => MirrorChange::Steps(steps.try_into().ok()?),
-                ProtoChange::Clear(proto::Range { from, to }) => MirrorChange::Clear { from, to },
-            };
-            Op::Write { id, write: Write::Mirror(Box::new(Mirror { turn: Turn(turn), change })) }
-        }
         ProtoOp::Reserve(key) => Op::Write { id, write: Write::Reserve { key } },
         ProtoOp::Changes(changes) => Op::Changes(Box::new((*changes).into())),
         ProtoOp::Summary(request) => Op::Summary(Box::new(summary::from_proto(*request)?)),

@@ -57,7 +57,6 @@ impl Request {
                 receipts: self.seen.receipts().iter().copied().map(receipt::to_proto).collect(),
                 recovery: self.seen.recovery.into(),
                 checked_before: self.seen.checked_before,
-                generation: self.seen.generation.into(),
                 table: if let Scope::Table(name) = &self.scope { name.to_string() } else { String::new() },
                 is_for_all_tables: self.scope == Scope::Tree,
                 op,
@@ -104,7 +103,6 @@ impl Request {
             receipts,
             recovery,
             checked_before,
-            generation,
             table,
             is_for_all_tables,
             op,
@@ -119,7 +117,6 @@ impl Request {
             .filter(|caller| *caller != Caller::default());
         let mut seen = receipt::seen_from_proto(recovery, &receipts);
         seen.checked_before = checked_before;
-        seen.generation = generation.try_into().unwrap_or(u16::MAX);
         let validity = Validity {
             not_after: not_after.map(Stamp),
             run: Run(run),

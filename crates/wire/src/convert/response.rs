@@ -145,7 +145,6 @@ fn reason_to_proto(reason: Reason) -> ProtoReason {
         Reason::SnapshotTooOld => ProtoReason::SnapshotTooOld,
         Reason::SnapshotGap => ProtoReason::SnapshotGap,
         Reason::NoSuchTable => ProtoReason::NoSuchTable,
-        Reason::NotPrimary => ProtoReason::NotPrimary,
         Reason::EntriesUnread => ProtoReason::EntriesUnread,
         Reason::Overtaken => ProtoReason::Overtaken,
     }
@@ -169,7 +168,6 @@ fn reason_from_proto(failure: &proto::Failure) -> Reason {
         ProtoReason::SnapshotTooOld => Reason::SnapshotTooOld,
         ProtoReason::SnapshotGap => Reason::SnapshotGap,
         ProtoReason::NoSuchTable => Reason::NoSuchTable,
-        ProtoReason::NotPrimary => Reason::NotPrimary,
         ProtoReason::EntriesUnread => Reason::EntriesUnread,
         ProtoReason::Overtaken => Reason::Overtaken,
     }

@@ -30,7 +30,6 @@ const NOT_AFTER: u64 = number_key(40);
 const RUN: u64 = fixed_key(42);
 const IS_FIRST_ATTEMPT: u64 = number_key(43);
 const TABLE: u64 = bytes_key(80);
-const GENERATION: u64 = number_key(85);
 
 const STAMP: u64 = number_key(2);
 const WRITTEN: u64 = bytes_key(6);
@@ -66,8 +65,6 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
         [] => Scope::Default,
         name => Scope::Table(str::from_utf8(name).ok()?.to_owned().into()),
     };
-    let mut seen = Seen::new(recovery, receipts);
-    seen.generation = fields.optional(GENERATION, Reader::small)?.unwrap_or(0);
     fields.end()?;
 
     let mut fields = Reader::new(body);
@@ -101,7 +98,7 @@ pub fn read_request(payload: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Option<Req
             nonce,
         }),
         time_left: time_left.map(|millis| Duration::from_millis(millis.into())),
-        seen,
+        seen: Seen::new(recovery, receipts),
         validity: Validity { not_after, run, ticket: None, attribution: None },
         scope,
         op,
@@ -180,7 +177,6 @@ pub fn write_request(request: &Request, out: &mut Vec<u8>) -> bool {
         if let Scope::Table(name) = scope {
             fields.unless_empty(TABLE, name.as_bytes());
         }
-        fields.unless_zero(GENERATION, seen.generation.into());
     });
     true
 }

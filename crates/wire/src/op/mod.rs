@@ -14,7 +14,6 @@ mod fill;
 mod filtered;
 mod locate;
 mod lookup;
-mod mirror;
 mod parcels;
 mod ping;
 mod put;
@@ -35,7 +34,6 @@ pub use self::conditional::*;
 pub use self::declaration::*;
 pub use self::fill::*;
 pub use self::filtered::*;
-pub use self::mirror::*;
 pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::snapshot::*;
@@ -106,7 +104,6 @@ pub enum Write {
     /// It is how a bulk load is made.
     Fill(Fill),
     Atomic(Box<Atomic>),
-    Mirror(Box<Mirror>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,7 +175,6 @@ impl Op {
             | Op::Locate { .. }
             | Op::Admin(_)
             | Op::Ping => keys.validate(None),
-            Op::Write { write: Write::Mirror(mirror), .. } => mirror.validate(),
             Op::Write { write, .. } => keys.validate(write.value()),
             Op::Changes(changes) => keys.validate(None).and_then(|()| changes.validate()),
             Op::Summary(summary) => summary.validate().and_then(|()| keys.validate(None)),
@@ -261,7 +257,6 @@ impl Write {
             Write::Conditional(write) => write.declaration(),
             Write::Fill(fill) => fill.declaration(),
             Write::Atomic(atomic) => atomic.declaration(),
-            Write::Mirror(mirror) => mirror.declaration(),
         }
     }
 
@@ -274,7 +269,6 @@ impl Write {
             Write::Conditional(write) => &write.key,
             Write::Fill(fill) => fill.first_key(),
             Write::Atomic(atomic) => atomic.first_key(),
-            Write::Mirror(mirror) => mirror.first_key(),
         }
     }
 
@@ -287,7 +281,6 @@ impl Write {
             Write::Conditional(write) => write.value.as_ref(),
             Write::Fill(fill) => Some(fill.rows().packed()),
             Write::Atomic(atomic) => Some(atomic.packed()),
-            Write::Mirror(mirror) => mirror.steps().map(Atomic::packed),
         }
     }
 
@@ -299,7 +292,7 @@ impl Write {
             Write::Conditional(write) => write.condition,
             Write::Put { .. } | Write::Delete { .. } | Write::Clear { .. } | Write::Reserve { .. } => None,
             // Its steps have their own.
-            Write::Atomic(_) | Write::Mirror(_) => None,
+            Write::Atomic(_) => None,
         }
     }
 
@@ -317,7 +310,6 @@ impl Write {
                 (Some(Step { key: &self.key()[..], action, condition: self.condition() }), &[][..])
             }
             Write::Atomic(atomic) => (None, &atomic.packed()[..]),
-            Write::Mirror(mirror) => (None, mirror.steps().map_or(&[][..], |steps| steps.packed())),
             Write::Clear { .. } | Write::Reserve { .. } | Write::Fill(_) => (None, &[][..]),
         };
         one.into_iter().chain(Step::all_in(packed))
@@ -334,8 +326,7 @@ impl Write {
             | Write::Delete { .. }
             | Write::Clear { .. }
             | Write::Reserve { .. }
-            | Write::Fill(_)
-            | Write::Mirror(_) => false,
+            | Write::Fill(_) => false,
         }
     }
 }

@@ -118,7 +118,7 @@ impl Snapshots {
 }
 
 impl AtSnapshot {
-    /// Says whether the operation can be made at a snapshot. A standby reads only those at its consistent point.
+    /// Says whether the operation can be made at a snapshot.
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn takes(op: &Op) -> bool {
         match op {
@@ -183,11 +183,6 @@ impl<'a> Difference<'a> {
         let now = Record::unpack(&bytes[then.packed_len()..])?;
         Some(Difference { then: then.value, now: now.value.map(|value| (value, now.public_revision())) })
     }
-}
-
-impl SnapshotId {
-    /// No snapshot has this id. It stands for the one at which a standby's clients read just now.
-    pub const STANDBYS_POINT: SnapshotId = SnapshotId(0);
 }
 
 impl fmt::Display for SnapshotId {

@@ -84,8 +84,6 @@ impl Op {
                 | Write::Clear { from: key, .. } => enter(key),
                 Write::Conditional(write) => enter(&mut write.key),
                 Write::Atomic(atomic) => atomic.enter(table),
-                // It has the keys of the tree.
-                Write::Mirror(_) => {}
                 Write::Fill(fill) => *fill = Fill::new(rows_with(fill.rows(), 0, &table.prefix())),
             },
             Op::Admin(_) | Op::Ping | Op::Where(_) => {}

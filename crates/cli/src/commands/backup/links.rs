@@ -13,20 +13,19 @@ use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Reason, ScanKey, Until, Update};
 use rightlink_protocol::Format;
 use rightlink_protocol::client::feed::Cursor;
-use rightlink_protocol::roster::{Duty, Roster};
-use rightlink_tree::{Fences, Revision};
-use rightlink_wire::{ChangePage, Turn};
+use rightlink_protocol::roster::Roster;
+use rightlink_tree::Fences;
+use rightlink_wire::ChangePage;
 
 use super::follow::INTERVAL;
 use super::headway::Headway;
 use super::hold::Hold;
-use super::{doubts, reported, spans};
+use super::reported;
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
 use crate::archive::removals::Exceptions;
 use crate::archive::revocations::Revocations;
-use crate::archive::sites::{Round, SiteNote};
 use crate::archive::tables::Tables;
 use crate::archive::tip::Tip;
 use crate::archive::view::Claim;
@@ -35,7 +34,6 @@ use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
 use crate::progress::Progress;
 use crate::runtime::block_on;
-use crate::site::await_turn;
 use crate::target::Target;
 
 /// A link ends with the page that reaches this size.
@@ -47,8 +45,6 @@ const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
 const FORGOTTEN: &str = "the cluster has forgotten changes that it lacks. Either scans have expired while it had no hold in force, or \
     there were too many deletes for it to list those of expired scans. Its points stay as they are";
-const MISSED_EXPIRED: &str = "the cluster has forgotten changes of scans that have expired. The backup goes on for its standby, which is not \
-    affected, but may keep an expired scan that was deleted.";
 const UNREPORTED: &str = "the cluster does not say why records have gone. Upgrade its machines and proxies.";
 
 /// The keys and values that have been stored.
@@ -86,15 +82,6 @@ pub struct Linker<'a> {
     headway: Option<Headway>,
     /// The latest that it has seen.
     roster: Roster,
-    locks: bool,
-    /// A standby follows the backup, which must then go on even if the cluster has forgotten what became of expired records.
-    pub has_standby: bool,
-    /// Whether that has happened since the last link.
-    has_missed_expired: bool,
-    /// The round at which the next pass is to read, if the backup is shared.
-    pub round: Option<Round>,
-    /// The turn in which all groups are known to have refused writes, if this pass began in it.
-    closed_in: Option<Turn>,
     credentials: Option<Credentials>,
     hold: Hold,
     /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
@@ -115,12 +102,8 @@ impl<'a> Linker<'a> {
         census: &Census,
         crew: &'a Crew<'a>,
     ) -> Result<Linker<'a>> {
-        Linker::at(Tip::open(archive)?, target, &census.roster, crew)
-    }
-
-    /// Goes on from this link.
-    pub fn at(tip: Tip, target: &'a Target, roster: &Roster, crew: &'a Crew<'a>) -> Result<Linker<'a>> {
-        let obstacle = if tip.link.origin.cluster != roster.cluster {
+        let tip = Tip::open(archive)?;
+        let obstacle = if tip.link.origin.cluster != census.roster.cluster {
             "that is another cluster"
         } else if tip.link.reported.is_none() || tip.link.watch.is_some() {
             "it does not know which records the cluster removed before format 9"
@@ -133,12 +116,7 @@ impl<'a> Linker<'a> {
                 is_outdated: false,
                 held_back: Vec::new(),
                 headway: None,
-                roster: roster.clone(),
-                locks: true,
-                has_standby: false,
-                has_missed_expired: false,
-                round: None,
-                closed_in: None,
+                roster: census.roster.clone(),
                 credentials: target.credentials()?,
                 hold,
                 has_asked_for_hold: false,
@@ -154,41 +132,6 @@ impl<'a> Linker<'a> {
 
     pub fn origin(&self) -> Origin {
         self.tip.link.origin
-    }
-
-    /// Has it serve a promotion. It then takes no lock, so that it may race with the command that has the lock.
-    pub fn beside_others(self) -> Linker<'a> {
-        Linker { locks: false, has_standby: true, ..self }
-    }
-
-    pub fn roster(&self) -> &Roster {
-        &self.roster
-    }
-
-    pub fn crew(&self) -> &'a Crew<'a> {
-        self.crew
-    }
-
-    pub fn archive(&self) -> &Archive {
-        &self.tip.chain.archive
-    }
-
-    /// Returns the last link that it knows of.
-    pub fn last(&self) -> &Link {
-        &self.tip.link
-    }
-
-    /// Takes a roster that its next pass might not find yet.
-    pub fn learn(&mut self, roster: &Roster) {
-        if (roster.recoveries(), roster.edition) > (self.roster.recoveries(), self.roster.edition) {
-            self.roster = roster.clone();
-        }
-    }
-
-    /// Finds the links that other commands have added.
-    pub fn look_ahead(&mut self) -> Result {
-        self.is_outdated = true;
-        self.take_place().map_err(|(Stop::Store(failure) | Stop::ForGood(failure))| failure)
     }
 
     /// Says so if expiry had not been waiting for the backup when this census was taken.
@@ -263,32 +206,6 @@ impl<'a> Linker<'a> {
         self.find_machines().await.map_err(Stop::ForGood)?;
         self.becomes_exact = self.has_asked_for_hold;
         let began = SystemTime::now();
-        // The backup may have gone past a round that was long in coming.
-        let furthest = decode(&self.tip.link.cursor).map_err(Stop::ForGood)?.furthest();
-        self.round.take_if(|round| round.revision.next() < furthest || !self.held_back.is_empty());
-        if let Some(round) = self.round {
-            self.closed_in = round.closed_in;
-            match self
-                .read(
-                    &client.at(round.snapshot),
-                    round.began.max(self.tip.link.point.complete_to),
-                    true,
-                    progress,
-                )
-                .await
-            {
-                Err(Stop::ForGood(Failure { why: Reason::SnapshotTooOld | Reason::SnapshotGap, .. })) => {
-                    self.round = None
-                }
-                other => return other,
-            }
-        }
-        let closed = (self.roster.mandate().duty == Duty::Refuse).then(|| self.roster.turn());
-        if closed != self.closed_in {
-            let is_sure =
-                closed.is_some() && await_turn(client, &self.roster, &self.tip.chain.keys).await.is_ok();
-            self.closed_in = closed.filter(|_| is_sure);
-        }
         if self.roster.format() >= Format::V10
             && self.held_back.is_empty()
             && let Ok(at_snapshot) = client.at_own_snapshot(&self.tip.chain.keys).await
@@ -319,8 +236,6 @@ impl<'a> Linker<'a> {
         let mut feed =
             client.changes(&keys.low, to, Some(&self.tip.link.cursor), Until::CaughtUp).map_err(refused)?;
         feed.set_apart(&self.held_back, rand::random());
-        let lows = Vec::from_iter(self.tip.link.parts.iter().map(|part| &part.entry.fences.low));
-        feed.divide_at(&spans::cuts_after(&lows));
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
@@ -340,15 +255,9 @@ impl<'a> Linker<'a> {
                 }
             };
             let is_exact = self.tip.link.exceptions.is_some();
-            let forgotten = page.removals.as_ref().map(|removals| removals.forgotten);
-            let has_forgotten = forgotten.flatten().is_some_and(|forgotten| forgotten.changes);
-            if (is_exact && has_forgotten) || (!is_exact && page.may_hide_delete()) {
-                if !self.has_standby {
-                    return self.give_up(client).await;
-                }
-                self.has_missed_expired = true;
-            }
-            match forgotten {
+            match page.removals.as_ref().map(|removals| removals.forgotten) {
+                Some(Some(forgotten)) if is_exact && forgotten.changes => return self.give_up(client).await,
+                Some(_) if !is_exact && page.may_hide_delete() => return self.give_up(client).await,
                 Some(Some(_)) => {}
                 Some(None) if !is_exact => self.becomes_exact = false,
                 _ => return Ok(Pass::Refused(Exit::Refused.because(UNREPORTED))),
@@ -360,7 +269,7 @@ impl<'a> Linker<'a> {
                 !page.is_empty() || page.removals.iter().any(|it| it.ranges().next().is_some())
             }));
             if bytes >= LINK_BYTES {
-                match self.store(client, std::mem::take(&mut pages), feed.cursor(), None).await? {
+                match self.store(std::mem::take(&mut pages), feed.cursor(), None).await? {
                     Some(end) => return Ok(end),
                     None => bytes = 0,
                 }
@@ -371,8 +280,7 @@ impl<'a> Linker<'a> {
         let end = match outage {
             Some(_) if pages.is_empty() => None,
             _ => {
-                self.store(client, pages, feed.cursor(), outage.is_none().then_some((began, is_at_snapshot)))
-                    .await?
+                self.store(pages, feed.cursor(), outage.is_none().then_some((began, is_at_snapshot))).await?
             }
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
@@ -393,11 +301,7 @@ impl<'a> Linker<'a> {
     fn take_place(&mut self) -> std::result::Result<(), Stop> {
         let archive = self.tip.chain.archive.clone();
         archive.look_again();
-        let is_in_place = match self.is_outdated {
-            false => self.tip.is_in_place(),
-            true => self.tip.advance(),
-        };
-        if !is_in_place.map_err(Stop::Store)? {
+        if self.is_outdated || !self.tip.is_in_place().map_err(Stop::Store)? {
             let tip = Tip::open(&archive).map_err(Stop::Store)?;
             if tip.link.origin != self.origin() {
                 return Err(Stop::ForGood(Exit::BadInput.because(format!(
@@ -407,10 +311,9 @@ impl<'a> Linker<'a> {
                     self.origin()
                 ))));
             }
-            self.tip = tip;
+            (self.tip, self.is_outdated) = (tip, false);
         }
-        self.is_outdated = false;
-        if self.locks { archive.lock().map_err(Stop::Store) } else { Ok(()) }
+        archive.lock().map_err(Stop::Store)
     }
 
     /// Points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
@@ -419,8 +322,7 @@ impl<'a> Linker<'a> {
             let named = self.target.fleet()?;
             let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
             let seeds = named.seeds().iter().cloned().chain(listed).collect();
-            self.fleet = named.through(seeds);
-            self.learn(&roster);
+            (self.fleet, self.roster) = (named.through(seeds), roster);
         }
         Ok(())
     }
@@ -429,48 +331,21 @@ impl<'a> Linker<'a> {
     /// `whole` says when that began, and whether it was read at a snapshot. It returns how the pass ends, if it cannot go on.
     async fn store(
         &mut self,
-        client: &Client,
         mut pages: Vec<ChangePage>,
-        mut cursor: Vec<u8>,
+        cursor: Vec<u8>,
         whole: Option<(SystemTime, bool)>,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
-        let (complete_to, mut is_consistent) = whole.unzip();
+        let (complete_to, is_consistent) = whole.unzip();
         self.is_outdated = true;
         self.find_machines().await.map_err(Stop::ForGood)?;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
-        let (causes, mut reported) =
-            (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
-        let (last, horizon) = (&self.tip.link, reported.expired_before.unwrap_or_default());
-        let seen = decode(&last.cursor).map_err(Stop::ForGood)?;
-        let mut doubts = doubts::after(last, &seen, &reported.expired, horizon, &self.roster);
-        doubts.retain(|doubt| doubt.keys.overlaps(&self.tip.chain.keys));
-        let mut read_again_before = None;
-        if self.has_standby
-            && whole.is_some()
-            && !doubts.is_empty()
-            && let Ok(ranges) = doubts::old_keys(&doubts, client).await
-        {
-            let mut rewound = decode(&cursor).map_err(Stop::ForGood)?;
-            ranges.iter().for_each(|keys| rewound.go_back_to(keys, Revision::NONE));
-            // The backup keeps what the next pass does not find there, and that pass cannot tell a delete from an expiry.
-            read_again_before = doubts.drain(..).map(|doubt| doubt.before).max();
-            reported.expired.extend(ranges);
-            reported.expired_before = reported.expired_before.max(read_again_before);
-            (cursor, is_consistent) = (rewound.encode(), Some(false));
-        }
+        let (causes, reported) = (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
         let first = (self.becomes_exact && complete_to.is_some())
             .then_some(Exceptions { dated_before: reported.expired_before, has_given_up: false });
         let exceptions = self.tip.link.exceptions.or(first);
         let exceptions = exceptions
             .map(|it| Exceptions { has_given_up: it.has_given_up || !causes.spared.is_empty(), ..it });
-        let dated_before = reported.expired_before.filter(|_| self.has_missed_expired).max(read_again_before);
-        let exceptions =
-            exceptions.map(|it| Exceptions { dated_before: it.dated_before.max(dated_before), ..it });
-        let (closed_in, round) = match is_consistent {
-            Some(true) => (self.closed_in, self.round.map(|round| round.revision)),
-            _ => (None, None),
-        };
         let link = Link {
             revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
             tables: Tables::of(&self.roster).or_else(|| self.tip.link.tables.clone()),
@@ -479,8 +354,6 @@ impl<'a> Linker<'a> {
             } else {
                 self.tip.link.consistent_at
             },
-            site: SiteNote::of(&self.roster, closed_in, round, doubts),
-            dropped_before: None,
             exceptions,
             origin,
             number: number + 1,
@@ -500,16 +373,13 @@ impl<'a> Linker<'a> {
         });
         if !self
             .tip
-            .append(link, &divide_records(records, LINK_PART_BYTES, origin), &self.crew.for_uploads())
+            .append(link, &divide_records(records, LINK_PART_BYTES, origin), self.crew)
             .map_err(Stop::Store)?
         {
             return Ok(Some(Pass::Outdated));
         }
         self.is_outdated = false;
         crate::vigil::note_progress();
-        if std::mem::take(&mut self.has_missed_expired) {
-            crate::output::note(format!("Warning: {MISSED_EXPIRED} {}", self.claim()));
-        }
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)

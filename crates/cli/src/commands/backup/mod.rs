@@ -1,28 +1,23 @@
 //! `rightlink backup`
 
 mod copy;
-mod doubts;
 mod follow;
 mod full;
 mod headway;
 mod hold;
-pub mod links;
+mod links;
 mod report;
 mod reported;
-pub mod rounds;
-mod spans;
-mod succession;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;
-use rightlink_protocol::roster::Role;
 use rightlink_tree::Fences;
 use rightlink_wire::divides_partition;
 
 use self::full::{Found, FullCopy};
 use self::links::Linker;
 use self::report::Reporter;
-use crate::archive::prune::{drop_before, prune};
+use crate::archive::prune::prune;
 use crate::archive::shares::{Share, Slot};
 use crate::archive::view::{Backup, Instant};
 use crate::archive::{Entry, Location, Origin, describe_gaps};
@@ -31,7 +26,6 @@ use crate::divide;
 use crate::failure::{Exit, Result};
 use crate::output::{self, count};
 use crate::runtime::block_on;
-use crate::site::Site;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -41,11 +35,11 @@ pub struct Args {
     /// Add what has changed to the backup in TARGET. If there is none, make it
     #[arg(long, group = "kind")]
     incremental: bool,
-    /// Do that every five seconds, or every second for a standby, until it is interrupted
-    #[arg(long, conflicts_with_all = ["partial", "verify", "prune_before", "drop_before"])]
+    /// Do that every five seconds, until it is interrupted
+    #[arg(long, conflicts_with_all = ["partial", "verify", "prune_before"])]
     follow: bool,
     /// Do the I-th of N shares of the work. Other computers do the rest, with the same TARGET
-    #[arg(long, value_name = "I/N", conflicts_with_all = ["verify", "prune_before", "drop_before"])]
+    #[arg(long, value_name = "I/N", conflicts_with_all = ["verify", "prune_before"])]
     share: Option<Share>,
     /// Leave out the ranges that the cluster refuses. If there are any, it lists them and exits with 1
     #[arg(long, group = "kind")]
@@ -59,9 +53,6 @@ pub struct Args {
     /// Only merge the links from before this time into the full copy, and give up their points. It needs no cluster
     #[arg(long, value_name = "TIME", group = "kind")]
     prune_before: Option<Instant>,
-    /// Only remove the scans and other timed records that are dated before this time, for good. It needs no cluster
-    #[arg(long, value_name = "TIME", group = "kind")]
-    drop_before: Option<Instant>,
 }
 
 pub fn run(target: &Target, args: Args) -> Result {
@@ -77,16 +68,6 @@ pub fn run(target: &Target, args: Args) -> Result {
         let links = count(prune(&root, time, &crew)?, "link");
         let earliest = Instant(Backup::open(&root)?.earliest());
         return output::line(format!("Pruned {links}. The backup's earliest point is {earliest}."));
-    }
-    if let Some(date) = args.drop_before {
-        if date.0 > std::time::SystemTime::now() {
-            return Err(Exit::BadInput.because(format!("{date} is in the future. Nothing was changed.")));
-        }
-        let links = count(drop_before(&root, date.0, &crew)?, "link");
-        let earliest = Instant(Backup::open(&root)?.earliest());
-        return output::line(format!(
-            "The backup has no record that is dated before {date}. That took pruning {links}, so its earliest point is {earliest}."
-        ));
     }
     if args.follow {
         crate::vigil::keep("Nothing is being backed up.");
@@ -119,9 +100,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         _ => full.begin_or_resume()?,
     };
     let (is_new, was_finished) = (matches!(found, Found::New(_)), matches!(found, Found::Finished));
-    // Only a link can say that it has the last writes of a site that has given way.
-    let is_retired = matches!(census.roster.site().role, Role::Retired { .. });
-    let mut needs_no_link = is_new && !args.follow && !is_retired;
+    let mut needs_no_link = is_new && !args.follow;
     if let Found::New(manifest) | Found::Resumed(manifest) = found {
         let (origin, parts, gaps) = full.finish(manifest, &cuts, args.partial)?;
         // The full copy may have a part of an atomic write, which an increment completes.
@@ -144,22 +123,9 @@ pub fn run(target: &Target, args: Args) -> Result {
         linker.warn_of_lapse(&census);
     }
     if args.follow {
-        return follow::follow(linker, &root, args.share, reporter, target);
-    }
-    linker.has_standby = root.has_standby()?;
-    if linker.has_standby {
-        linker.learn(&block_on(async {
-            let mut site = Site::connect(target).await?;
-            if let Some(successor) = succession::successor(&root, &site)? {
-                succession::give_way(successor, &mut site).await?;
-            }
-            Ok(site.roster)
-        })?);
+        return follow::follow(linker, &root, reporter, target);
     }
     let added = linker.catch_up(full.holds())?;
-    if linker.last().site.as_ref().is_some_and(|note| note.closed_in.is_some()) {
-        block_on(async { succession::note_if_saved(&root, &mut Site::connect(target).await?).await })?;
-    }
     if linker.claim().may_have_part_of_atomic_write {
         let problem =
             format!("What has changed is stored, but no snapshot could be read. {}", linker.claim());

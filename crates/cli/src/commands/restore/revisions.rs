@@ -60,17 +60,8 @@ impl Floor {
                  from after the backup may be given out again, so have clients forget those that they hold.",
             );
         }
-        Floor::past(past_lost_history(known), format)
-    }
-
-    /// Goes by this revision, and by the present time.
-    pub fn past(past_backup: Revision, format: Format) -> Floor {
-        Floor {
-            past_backup,
-            began: Instant::now(),
-            began_at: wall_clock::now(),
-            has_base: format >= Format::V10,
-        }
+        let has_base = format >= Format::V10;
+        Floor { past_backup: past_lost_history(known), began: Instant::now(), began_at, has_base }
     }
 
     /// Has all later writes of these keys take revisions above the floor.

@@ -13,7 +13,6 @@ mod tests;
 mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, Key, RangeSet};
@@ -71,8 +70,6 @@ pub struct Poller {
     ended_complete_to: Option<Time>,
     rest_complete_to: Option<Time>,
     sweeps: Sweeps,
-    /// See [`Poller::divide_at`].
-    cuts: BTreeSet<Key>,
 }
 
 /// A request that is due. Its answer goes back to the [`Poller`], together with its span.
@@ -155,7 +152,6 @@ impl Poller {
             ended_complete_to,
             rest_complete_to,
             sweeps,
-            cuts: BTreeSet::new(),
         };
         if poller.watch_if_worthwhile(Time::ZERO) {
             poller.rest_complete_to = None;
@@ -212,12 +208,6 @@ impl Poller {
         }
     }
 
-    /// Has the keys between these be asked about side by side. The pages of one span come one after the other, so a reader that
-    /// knows where many changes are need not wait for a round trip for each.
-    pub fn divide_at(&mut self, cuts: BTreeSet<Key>) {
-        self.cuts = cuts;
-    }
-
     /// Returns the ranges whose last request failed, in order.
     pub fn held_back(&self) -> Vec<Fences> {
         self.held_back.values().cloned().collect()
@@ -255,9 +245,6 @@ impl Poller {
         loop {
             let (_, low) = self.queues.iter().find(|queue| queue.wake_at() <= now)?.due.first()?.clone();
             let mut span = Span { asked_at: now, ..self.remove(&low) };
-            let cut = self.cuts.range::<Key, _>((Bound::Excluded(&low), Bound::Unbounded)).next();
-            let cut = cut.filter(|_| !span.is_down).cloned();
-            self.split_off(&mut span, cut.as_deref(), now);
             let answer = match self.read_ahead(now, &mut span) {
                 Ok(answer) => answer,
                 Err(due) => {

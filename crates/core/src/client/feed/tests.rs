@@ -36,18 +36,6 @@ fn the_pieces_of_a_long_first_read_become_one_in_two_more() {
     assert!(sizes[0] > 3000 && sizes[2] < 32, "{sizes:?}");
 }
 
-#[test]
-fn the_keys_between_cuts_are_asked_about_side_by_side() {
-    let mut poller = Poller::new(Cursor::new(&[2], Some(&[8])), Until::CaughtUp);
-    poller.divide_at([1, 2, 4, 6, 9].map(|n| Key::from(&[n][..])).into());
-    let spans = Vec::from_iter(std::iter::from_fn(|| Some(poller.poll(Time::ZERO)?.span)));
-    assert!(
-        spans.iter().map(|span| span.keys.clone()).eq([2, 4, 6].map(|n| Fences::new(&[n], Some(&[n + 2]))))
-    );
-    spans.into_iter().for_each(|span| poller.handle_page(Time::ZERO, span, &page(None, 5), None).unwrap());
-    assert!(poller.has_ended() && poller.cursor().pieces() == 1);
-}
-
 /// Bug 550.
 #[test]
 fn the_keys_after_those_that_an_earlier_feed_found_down_are_asked_about_at_once() {

@@ -247,9 +247,6 @@ impl<T> Router<T> {
             }
             self.operations[slot.0].give_up();
         }
-        if failure.reason == Reason::NotPrimary {
-            self.operations[slot.0].give_up();
-        }
         if failure.kind == FailureKind::Overloaded {
             self.handle_overload(now, slot);
         }

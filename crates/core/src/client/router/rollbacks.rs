@@ -33,7 +33,6 @@ pub(super) fn to_present<T>(
             others.extend(op.keys().iter().flat_map(|keys| receipts.unrouted_in(now, keys, source)));
             receipts.present_with(now, expected, &others, source, passed)
         };
-    seen.generation = passed.map_or(0, |passed| passed.generation);
     if is_write {
         let may_lack_room = seen.receipts().len() + 1 >= Seen::MAX_OF_A_CLIENT
             || group.is_some_and(|group| receipts.has_unlisted_formers(group));

@@ -33,7 +33,6 @@ impl Upkeep {
             "repairs": census.groups().iter().filter_map(|group| repair(group, census)).collect::<Value>(),
             "parcel_index": census.parcel_index().map(|index| index.in_words()),
             "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
-            "site": census.site_in_words(),
             "acts": has_trail.then(|| Vec::from_iter(acts)),
         })
     }

@@ -20,7 +20,7 @@ use crate::message::Message;
 use crate::message::query::LeaderStatus;
 use crate::persist::LogRecord;
 use crate::replica::Replica;
-use crate::roster::{Change, Description, ReceiptKey, Role, Roster, RosterDelta, SiteChange, Stage};
+use crate::roster::{Change, Description, ReceiptKey, Roster, RosterDelta, Stage};
 use crate::{Format, MachineId, Moment, Start, Time, TimeOfDay};
 
 const REPEAT: Duration = Duration::from_millis(250);
@@ -55,7 +55,6 @@ impl RosterSync {
             self.speak_up(replicas, env);
             self.describe_machine(replicas, env);
             self.abandon_stillborn(replicas, env);
-            end_overdue_pause(replicas, env);
             abandon_unfounded(replicas, env);
             report_incarnations(replicas, env);
             ReceiptTags::tick(env);
@@ -132,16 +131,6 @@ impl RosterSync {
                 env.petition(Change::Abandon(group));
             }
         }
-    }
-}
-
-/// Ends the pause of a planned cut-over whose command has not got through in time.
-fn end_overdue_pause(replicas: &Replicas, env: &mut Env) {
-    if matches!(env.roster.site().role, Role::Paused { until, .. } if until < env.clock.read(env.now))
-        && replicas.outlook(env.roster.home(), env) == LeaderStatus::Leading
-    {
-        let turn = env.roster.turn();
-        env.petition(Change::Site(turn, Box::new(SiteChange::Resume)));
     }
 }
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rightlink_tree::{Fences, High, Key, Level, Point, Record, Records, Revision};
 use rightlink_wire::{
-    AtSnapshot, Bucket, Changes, Difference, FailureKind, Grouping, Op, Outcome, Reason, SnapshotId, Summary,
+    AtSnapshot, Bucket, Changes, Difference, FailureKind, Grouping, Op, Outcome, Reason, Summary,
     SummaryPage, TableId, Wanted,
 };
 
 use super::changes::Source;
 use super::read::{Miss, Reader};
-use super::{mandate, summary};
+use super::summary;
 use crate::base::planted::planted;
 use crate::env::{Context, Env};
 use crate::state::{GroupState, Node, Pin};
@@ -82,15 +82,7 @@ impl View {
         env: &Context,
     ) -> Result<Result<Box<View>, Outcome>, Miss> {
         let node = state.nodes.serving(Level::LEAF, point).ok_or(Miss::Elsewhere)?;
-        let (id, epoch) = match mandate::resolve(request.snapshot, &state.ledger, env) {
-            Ok(id) => (id, Source::of(state, &env.roster).epoch),
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        if request.snapshot != id && !View::is_readable(id, node, point, state) {
-            let text =
-                "the standby has dropped these keys' history, and cannot read them until its next point";
-            return Ok(Err(Outcome::failed(FailureKind::Busy, text)));
-        }
+        let (id, epoch) = (request.snapshot, Source::of(state, &env.roster).epoch);
         let refuse =
             |reason: Reason, text| Ok(Err(Outcome::failed(FailureKind::Invalid, reason.saying(text))));
         let Some(Pin { snapshot, last_table, .. }) = state.ledger.ext.pins.get(id) else {
@@ -104,9 +96,7 @@ impl View {
             );
         }
         // Such a table may have the name of one that the snapshot had, which would then seem to have been empty.
-        if table_read_by(&request.op).is_some_and(|table| table.number() > *last_table)
-            && request.snapshot == id
-        {
+        if table_read_by(&request.op).is_some_and(|table| table.number() > *last_table) {
             return refuse(
                 Reason::SnapshotTooOld,
                 format!("snapshot {id} is too old: the table was made after it"),
@@ -130,11 +120,6 @@ impl View {
             return refuse(Reason::SnapshotTooOld, text);
         }
         Ok(Ok(Box::new(view)))
-    }
-
-    fn is_readable(id: SnapshotId, node: &Node, point: Point<'_>, state: &GroupState) -> bool {
-        let pin = state.ledger.ext.pins.get(id);
-        pin.is_some_and(|pin| node.keys_readable_at(pin.snapshot.revision).any(|keys| keys.covers(point)))
     }
 
     pub fn revision(&self) -> Revision {

@@ -31,8 +31,6 @@ impl<'a> OldPut<'a> {
             Write::Atomic(atomic) => {
                 atomic.steps().filter(|step| step.value().is_some()).map(|step| step.key).find(has_expired)
             }
-            // It is stored with the rest, and goes when the standby's own horizon passes it.
-            Write::Mirror(_) => None,
             _ => write.value().map(|_| &write.key()[..]).filter(has_expired),
         };
         Some(OldPut { id, key: key?, retention })

@@ -97,8 +97,7 @@ fn is_borne_out(write: &Write, outcome: &Outcome, reader: &mut Reader<'_>) -> Re
             | Write::PutIfAbsent { .. }
             | Write::Delete { .. }
             | Write::Conditional(_)
-            | Write::Atomic(_)
-            | Write::Mirror(_),
+            | Write::Atomic(_),
             _,
         ) => write.steps().filter_map(Step::change).try_fold(true, |so_far, change| {
             Ok(so_far && matches!(reader.get(change.key)?, Outcome::Value(found) if found.as_deref() == change.value))

@@ -6,13 +6,11 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Record};
-use rightlink_wire::{
-    Conditional, Explanation, FailureKind, MirrorChange, Op, Outcome, Reason, Step, Turn, Write, words,
-};
+use rightlink_wire::{Conditional, Explanation, FailureKind, Op, Outcome, Reason, Step, Write, words};
 use serde::{Deserialize, Serialize};
 
 use super::clear_in_place::ClearInPlace;
-use super::{atomic, clear, digest, fill, mandate, write};
+use super::{atomic, clear, digest, fill, write};
 use crate::base::planted::planted;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command};
@@ -30,9 +28,6 @@ pub struct LoggedWrite<'a> {
     /// Only a write that was logged as [`Command::Proxied`] has one.
     #[serde(skip)]
     pub digest: Option<WriteDigest>,
-    /// See [`Write::turn`].
-    #[serde(skip)]
-    pub turn: Turn,
 }
 
 /// What a write does, unless it is a retry.
@@ -90,11 +85,8 @@ pub fn command<'a>(query: &Query, effect: WriteEffect<'a>, format: Format) -> Co
     let is_conditional =
         !matches!(effect, WriteEffect::Keep { .. } | WriteEffect::Unmet { .. } | WriteEffect::Fill { .. })
             && matches!(&query.ask, Ask::Op(Op::Write { write, .. }) if write.is_conditional());
-    let write =
-        LoggedWrite { attempt: attempt_of(query), effect, is_conditional, digest: None, turn: Turn::FIRST };
-    if let Some(Write::Mirror(mirror)) = query.ask.write() {
-        Command::Mirrored(write, mirror.turn)
-    } else if write.attempt.is_proxied() && format >= Format::V10 {
+    let write = LoggedWrite { attempt: attempt_of(query), effect, is_conditional, digest: None };
+    if write.attempt.is_proxied() && format >= Format::V10 {
         Command::Proxied(write, is_conditional, digest::of_request(query))
     } else if is_conditional {
         Command::Conditional(write)
@@ -109,7 +101,6 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
     let is_conditional = matches!(command, Command::PutIfAbsent { value: Some(_), .. });
     let (id, effect) = match command {
         Command::Conditional(write) => return Command::Logged(LoggedWrite { is_conditional: true, ..write }),
-        Command::Mirrored(write, turn) => return Command::Logged(LoggedWrite { turn, ..write }),
         Command::Proxied(write, is_conditional, digest) => {
             return Command::Logged(LoggedWrite { is_conditional, digest: Some(digest), ..write });
         }
@@ -121,13 +112,7 @@ pub fn normalize(command: Command<'_>) -> Command<'_> {
         Command::ClearInPlace(id, step) => (id, WriteEffect::ClearInPlace(step.into())),
         other => return other,
     };
-    Command::Logged(LoggedWrite {
-        attempt: Attempt::new(id, None),
-        effect,
-        is_conditional,
-        digest: None,
-        turn: Turn::FIRST,
-    })
+    Command::Logged(LoggedWrite { attempt: Attempt::new(id, None), effect, is_conditional, digest: None })
 }
 
 impl LoggedWrite<'_> {
@@ -139,10 +124,6 @@ impl LoggedWrite<'_> {
 
     #[inline]
     pub fn apply(&self, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
-        // Judge it now, and not only on arrival: the group may have been closed while this write waited for its leaf.
-        if !state.ledger.ext.mandate.admits(self.turn) {
-            return Applied::Done(mandate::refusal(&state.ledger.ext.mandate, self.turn));
-        }
         let needs_digest = digest::is_needed(self, &state.ledger.sessions);
         let applied = self.take_effect(at, state, limits);
         if needs_digest && let Applied::Done(outcome) = &applied {
@@ -197,14 +178,6 @@ impl<'a> WriteEffect<'a> {
             Write::Atomic(atomic) => {
                 WriteEffect::Atomic { range: atomic.range().into(), steps: atomic.packed() }
             }
-            Write::Mirror(mirror) => match &mirror.change {
-                MirrorChange::Steps(steps) => {
-                    WriteEffect::Atomic { range: steps.range().into(), steps: steps.packed() }
-                }
-                MirrorChange::Clear { from, to } => {
-                    WriteEffect::Clear(Fences::new(from, to.as_deref()).into())
-                }
-            },
         }
     }
 

@@ -14,7 +14,6 @@ pub mod filtered;
 pub mod hearsay;
 pub mod holds;
 pub mod logged;
-pub mod mandate;
 pub mod pins;
 pub mod read;
 pub mod removals;

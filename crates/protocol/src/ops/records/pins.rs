@@ -29,8 +29,6 @@ impl PinCommand {
     /// Returns the command for a step, unless the group need only be read for that.
     pub fn of(step: &PinStep, ledger: &GroupMeta) -> Option<PinCommand> {
         match *step {
-            // A standby's clients read at it until the next point, whatever anybody asks.
-            PinStep::Keep(id, _) if ledger.ext.mandate.point() == Some(id) => None,
             PinStep::Pin(ref pin) => Some(PinCommand::Add(pin.clone())),
             PinStep::Keep(id, None) => Some(PinCommand::Keep(id, None)),
             PinStep::Keep(id, until) => ledger.ext.pins.get(id).map(|_| PinCommand::Keep(id, until)),
@@ -54,7 +52,7 @@ impl PinCommand {
                     pins.release(id);
                 }
             }
-            PinCommand::Lapse(now) => pins.lapse(now, ledger.ext.mandate.point()),
+            PinCommand::Lapse(now) => pins.lapse(now),
         }
         Applied::Done(Outcome::Admin(codec::encode(&named).into()))
     }
@@ -127,11 +125,7 @@ pub struct PinExpiry {
 impl PinExpiry {
     pub fn tick(&mut self, ledger: &GroupMeta, proposals: &mut Proposals, env: &Context) {
         let now = env.clock.read(env.now);
-        if ledger
-            .ext
-            .pins
-            .iter()
-            .any(|pin| pin.until < now && Some(pin.snapshot.id) != ledger.ext.mandate.point())
+        if ledger.ext.pins.iter().any(|pin| pin.until < now)
             && self.proposed.is_none_or(|probe| proposals.has_applied(probe))
         {
             proposals.push(&Command::Pin(PinCommand::Lapse(now)));

@@ -148,7 +148,6 @@ mod tests {
             effect,
             is_conditional: false,
             digest: None,
-            turn: Default::default(),
         })
     }
 

@@ -97,7 +97,6 @@ impl Tail {
             | Command::CatchUp(..)
             | Command::Forget(..)
             | Command::Pin(_)
-            | Command::Mandate(_)
             | Command::ForgetSessions { .. }
             | Command::Split(_)
             | Command::Cut(_)

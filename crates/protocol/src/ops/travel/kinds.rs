@@ -9,9 +9,9 @@ use super::Event::{self, Adopted, Adopting, Arrived, Arriving, GivenUp, GivingUp
 use super::{Departure, Travelling};
 use crate::base::planted::planted;
 use crate::ops::index;
-use crate::ops::records::{mandate, pins};
+use crate::ops::records::pins;
 use crate::ops::tree::handoff::PayloadItem;
-use crate::roster::{IndexBuild, Mandate};
+use crate::roster::IndexBuild;
 use crate::state::{Cause, Givers, GroupMeta, GroupState, PassedNotes, Pin, RebuiltRanges, Sessions};
 
 /// The sessions. Without them, a retry that followed the leaves would be applied a second time.
@@ -73,30 +73,6 @@ impl Travelling for Snapshots {
             // A recovery begins another epoch, and a leaf that is given up has no past.
             Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
             // A pin goes when its time is up.
-            LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
-        }
-    }
-}
-
-/// The mandate. Without it, keys could leave a group that is closed for one that is not yet.
-pub struct Mandates;
-
-impl Travelling for Mandates {
-    type Packed = Mandate;
-
-    fn pack(departure: &Departure<'_>) -> Option<PayloadItem> {
-        let mandate = departure.state.ledger.ext.mandate;
-        (mandate != Mandate::default()).then_some(PayloadItem::Mandate(mandate))
-    }
-
-    fn unpack(passed: Mandate, ledger: &mut GroupMeta) {
-        mandate::adopt(passed, ledger);
-    }
-
-    fn follow(event: Event<'_>, _: &mut GroupState) {
-        match event {
-            // A recovery begins another turn, which each group takes from the roster.
-            Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
             LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
         }
     }

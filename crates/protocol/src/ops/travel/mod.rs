@@ -33,7 +33,6 @@ macro_rules! each_kind {
             kinds::Removals::$method $arguments,
             kinds::Salvages::$method $arguments,
             kinds::Lineages::$method $arguments,
-            kinds::Mandates::$method $arguments,
         ]
     };
 }

@@ -27,7 +27,6 @@ impl Leader {
     #[inline]
     pub(super) fn dispatch(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         if query.ask.may_change_records() {
-            self.chores.mandate.catch_up(&core.state.ledger, &mut self.proposals, env);
             self.revocations.catch_up(&env.roster, &core.state.ledger.sessions, &mut self.proposals);
             self.chores.leap.require(self.term, &core.state.ledger, &mut self.proposals, env);
             let clocks = || core.mates.span_of_clocks(core, env);
@@ -62,7 +61,6 @@ impl Leader {
             }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
             Ask::Pin(_) if core.state.ledger.format() < crate::Format::V10 => self.park(query, env),
-            Ask::Pin(ask) if core.state.ledger.ext.mandate.turn < ask.turn => self.park(query, env),
             Ask::Pin(ask) => match PinCommand::of(&ask.step, &core.state.ledger) {
                 // A question that is in the log of a leader that hears nobody could only wait.
                 Some(_) if !self.is_in_touch(core, env) => self.park(query, env),

@@ -12,7 +12,6 @@ use crate::env::{Context, Env, Network};
 use crate::message::query::{Answer, Ask, Query};
 use crate::ops::index::hide;
 use crate::ops::records::expired_puts::OldPut;
-use crate::ops::records::mandate;
 use crate::ops::tables;
 use crate::persist::Unread;
 use crate::replica::Core;
@@ -47,7 +46,6 @@ impl Leader {
         let place = query.ask.place();
         ownership(place, core)?;
         currency(query, core, env)?;
-        site(query, core, env)?;
         self.unshown_receipts(query, core, env)?;
         self.retention(query, core, env)?;
         self.admission(query, place.map(|(_, point)| point), core, env)
@@ -94,11 +92,7 @@ impl Leader {
     /// Is a write for the default table, or else for one that exists?
     #[inline]
     fn reserved_keys(&self, query: &mut Query, core: &Core, env: &Context) -> Passage {
-        // A standby also removes the keys of tables that its backup has never had.
-        let passes = |write: &Write| {
-            write.declaration().keys.end_by(RESERVED_START) || matches!(write, Write::Mirror(_))
-        };
-        if query.ask.write().is_none_or(passes) {
+        if query.ask.write().is_none_or(|write| write.declaration().keys.end_by(RESERVED_START)) {
             return Ok(());
         }
         if core.state.ledger.format() < Format::V10 {
@@ -179,11 +173,6 @@ impl Leader {
         // What is refused is demand too.
         if let Some(point) = point.filter(|_| query.ask.is_load() && !is_held) {
             self.chores.count(point, write.is_some(), &core.state.nodes, env);
-            // A standby is then balanced for the load that it will have as the primary.
-            if let Some(Write::Mirror(mirror)) = write {
-                let rest = mirror.steps().into_iter().flat_map(|steps| steps.keys().skip(1));
-                rest.for_each(|key| self.chores.count(Point::At(key), true, &core.state.nodes, env));
-            }
         }
         let must_wait = self.chores.is_sealing_behind() && query.ask.value_bytes() > 0;
         let refusal = must_wait
@@ -249,16 +238,6 @@ impl Leader {
 fn ownership(place: Option<(Level, Point<'_>)>, core: &Core) -> Passage {
     let is_elsewhere = place.is_some_and(|(level, point)| !core.state.nodes.serves(level, point));
     if is_elsewhere { Err(Stop::Redirect) } else { Ok(()) }
-}
-
-/// Does the site's role allow this write?
-#[inline]
-fn site(query: &Query, core: &Core, env: &Context) -> Passage {
-    match query.ask.write().map(|write| mandate::judge(write, &core.state, env)) {
-        None | Some(mandate::Verdict::Propose) => Ok(()),
-        Some(mandate::Verdict::Wait) => Err(Stop::Park),
-        Some(mandate::Verdict::Answer(outcome)) => Err(Stop::Answer(Answer::Done { outcome, found: None })),
-    }
 }
 
 /// Do other groups still have what the client has seen of them, and has this leader applied enough to act?

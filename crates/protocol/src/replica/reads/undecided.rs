@@ -122,8 +122,6 @@ impl Undecided {
             | Command::Resume(_)
             | Command::EmptyLeaving(_)
             | Command::Proxied(..)
-            | Command::Mirrored(..)
-            | Command::Mandate(_)
             | Command::Conditional(_)
             | Command::Revert(_) => self.ranges.push(Fences::all()),
         }

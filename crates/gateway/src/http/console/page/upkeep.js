@@ -57,11 +57,10 @@ function drawActs(acts) {
   fill("acts", rows.length ? [row("th", ["time", "who", "action", "what"]), ...rows] : []);
 }
 
-export function drawUpkeep({ upkeep: { nodes, repairs, backup_age_ms, parcel_index, site, acts } }) {
+export function drawUpkeep({ upkeep: { nodes, repairs, backup_age_ms, parcel_index, acts } }) {
   drawNodes(nodes);
   drawRepairs(repairs);
   drawActs(acts);
-  byId("site").textContent = site ?? "It is the primary.";
   byId("parcel-index").textContent = `It is ${parcel_index ?? "off"}.`;
   byId("backup").textContent = backup_age_ms === null ? "None reported" : `${age(backup_age_ms)} old`;
   byId("backup").classList.toggle("warning", backup_age_ms === null);

@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::Handed;
 use crate::ops::travel::kinds::{
-    Histories, Lineages, Mandates, ParcelIndex, Removals, Revisions, Salvages, Snapshots, WriteIds,
+    Histories, Lineages, ParcelIndex, Removals, Revisions, Salvages, Snapshots, WriteIds,
 };
 use crate::ops::travel::{self, Arrival, Departure, Travelling};
 use crate::roster::IndexBuild;
@@ -52,8 +52,6 @@ pub enum PayloadItem {
     Lineage(rightlink_wire::Lineage),
     /// The snapshots of the run's keys. It needs format 10.
     Pins(Vec<Pin>),
-    /// The giver's mandate, unless that is the first. It needs format 10.
-    Mandate(crate::roster::Mandate),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -168,7 +166,6 @@ pub fn take_piece(
             PayloadItem::Removals(notes) => Removals::unpack(notes, ledger),
             PayloadItem::Lineage(lineage) => Lineages::unpack(lineage, ledger),
             PayloadItem::Pins(pins) => Snapshots::unpack(pins, ledger),
-            PayloadItem::Mandate(mandate) => Mandates::unpack(mandate, ledger),
             PayloadItem::Rebuilt(ranges) => Salvages::unpack(ranges, ledger),
             PayloadItem::End(forwarding)
             | PayloadItem::EndWithIndex(forwarding, _)
