@@ -13,6 +13,7 @@ use rightlink_wire::{
     words,
 };
 
+use super::deferred::DeferredReads;
 use super::forecast::Forecast;
 use super::incomplete::{HEADER_BYTES, Skipped, missing_bytes};
 use crate::meter::Meter;
@@ -45,7 +46,7 @@ const MAX_EXTRA_READS: usize = 64;
 /// A refusal would take about as much memory as an answer of this size.
 const PETTY_ANSWER_BYTES: usize = 256;
 /// The length of the machine's queue bounds what smaller requests can add up to.
-const PETTY_REQUEST_BYTES: usize = 1024;
+pub(super) const PETTY_REQUEST_BYTES: usize = 1024;
 /// A party that holds less memory than this on the machine is not the cause of an overload.
 const MODEST_PARTY_BYTES: usize = 1 << 20;
 /// A client is told this often that a request is still arriving. Its patience with a silent machine is longer.
@@ -96,6 +97,7 @@ pub struct Connection {
     /// A moving average. It starts high, so that a new client's window opens only as replies prove small.
     typical_reply_bytes: usize,
     forecast: Forecast,
+    deferred: DeferredReads,
     /// How many reviews in a row have found it held back by the forecast, with no reply in between.
     overdue_reviews: u32,
     /// The stream may hold a whole frame, which no event would announce.
@@ -121,6 +123,7 @@ impl Connection {
             in_flight: 0,
             typical_reply_bytes: 32 * 1024,
             forecast: Forecast::new(),
+            deferred: DeferredReads::default(),
             overdue_reviews: 0,
             may_hold_frame: true,
             behind: None,
@@ -130,13 +133,16 @@ impl Connection {
     }
 
     pub fn should_read(&self) -> bool {
-        (self.may_hold_frame || self.stream.is_readable()) && self.has_room()
+        self.has_more_to_pass_on() && self.has_room()
+    }
+
+    fn has_more_to_pass_on(&self) -> bool {
+        self.deferred.any_waits() || (!self.ending && (self.may_hold_frame || self.stream.is_readable()))
     }
 
     /// Whether its next requests are left unread only because of replies that are still to be built.
     pub fn is_held_by_forecast(&self) -> bool {
-        (self.may_hold_frame || self.stream.is_readable())
-            && !self.ending
+        self.has_more_to_pass_on()
             && self.stream.unsent_bytes() == 0
             && self.forecast.awaited(self.in_flight) > 0
             && !self.has_room()
@@ -158,7 +164,7 @@ impl Connection {
     }
 
     pub fn is_finished(&self) -> bool {
-        self.ending && self.in_flight == 0 && self.stream.unsent_bytes() == 0
+        self.ending && self.in_flight == 0 && !self.deferred.any_waits() && self.stream.unsent_bytes() == 0
     }
 
     fn has_room(&self) -> bool {
@@ -166,7 +172,7 @@ impl Connection {
         let forecast = self.stream.unsent_bytes() + awaited * self.typical_reply_bytes;
         let window_is_open =
             self.in_flight < MIN_WINDOW || (self.in_flight < MAX_WINDOW && forecast < REPLY_BUDGET_BYTES);
-        !self.ending
+        (!self.ending || self.deferred.any_waits())
             && window_is_open
             && self.stream.unsent_bytes() < REPLY_BUDGET_BYTES
             && self.machine_has_room()
@@ -198,6 +204,13 @@ impl Connection {
         meter: &mut Meter,
         mut take: impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
     ) -> io::Result<()> {
+        while self.deferred.any_waits() && self.has_room() {
+            let request = self.deferred.resume().expect("one waits");
+            self.note_request(&request.op);
+            if let Some(refusal) = take(request, self.appetite(), meter) {
+                self.answer_at_once(refusal, meter);
+            }
+        }
         // Frames that are here already go first, or a client that sends faster than we serve would fill memory.
         if !self.may_hold_frame && self.has_room() {
             self.fill(scratch)?;
@@ -250,7 +263,7 @@ impl Connection {
         meter: &mut Meter,
         take: &mut impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
     ) {
-        self.note_request(&request.op);
+        let answer_bytes = self.note_request(&request.op);
         if let Op::Ping = request.op {
             self.answer_at_once(Response::plain(request.id, Outcome::Pong), meter);
         } else if let Some(refusal) = self.deny(&mut request) {
@@ -261,16 +274,25 @@ impl Connection {
             self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = refuse_deadline_without_run(&request) {
             self.answer_at_once(refusal, meter);
-        } else if let Some(refusal) = take(request, self.appetite(), meter) {
-            self.answer_at_once(refusal, meter);
+        } else {
+            let asks_for_much =
+                answer_bytes > PETTY_ANSWER_BYTES && self.in_flight * answer_bytes > MODEST_FORECAST_BYTES;
+            if asks_for_much && request.op.is_read() {
+                self.deferred.keep(&request, self.stream.share());
+            }
+            if let Some(refusal) = take(request, self.appetite(), meter) {
+                self.answer_at_once(refusal, meter);
+            }
         }
     }
 
+    /// Returns the likely size of the answer.
     #[inline]
-    fn note_request(&mut self, op: &Op) {
+    fn note_request(&mut self, op: &Op) -> usize {
         (self.report_at, self.in_flight) = (None, self.in_flight + 1);
-        self.forecast.note_request(op);
+        let answer_bytes = self.forecast.note_request(op);
         self.stream.count_replies(self.forecast.bytes());
+        answer_bytes
     }
 
     #[cold]
@@ -452,8 +474,13 @@ impl Connection {
     }
 
     pub fn reply(&mut self, response: &mut Response) {
+        let deferred = self.deferred.note_reply(response.id).filter(|_| self.should_defer(&response.outcome));
         self.forecast.note_reply(&response.outcome, self.in_flight);
         (self.in_flight, self.overdue_reviews) = (self.in_flight - 1, 0);
+        if let Some(read) = deferred {
+            self.deferred.defer(read);
+            return self.stream.count_replies(self.forecast.bytes());
+        }
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {
@@ -472,6 +499,16 @@ impl Connection {
         self.stream.send(|out| response.encode_in_place(out));
         self.typical_reply_bytes = (15 * self.typical_reply_bytes + self.stream.unsent_bytes() - before) / 16;
         self.stream.count_replies(self.forecast.bytes());
+    }
+
+    /// Whether a read had better be served again later. That needs an unsent reply, whose leaving then ends the wait.
+    fn should_defer(&self, outcome: &Outcome) -> bool {
+        // A late answer takes only the room that a new request would get, so what is left stays free for other callers.
+        let is_late_without_room = self.forecast.has_lapsed()
+            && outcome.is_read()
+            && outcome.payload_bytes() > PETTY_ANSWER_BYTES
+            && !self.stream.has_room_in(Budget::ExpectedReplies);
+        self.stream.unsent_bytes() > 0 && (is_late_without_room || self.reason_to_drop(outcome).is_some())
     }
 
     /// Says why there is no room for this outcome, if there is none. Only a read can be refused after it was served.

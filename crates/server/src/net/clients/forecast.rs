@@ -1,7 +1,8 @@
 //! How much memory the replies to a connection's requests will take, before they are built.
 //!
-//! The forecast only spares a slow reader the refusal of replies that there is no room for. Requests that wait for a dead group
-//! bring no reply, and must not keep those behind them from being read (Rule 5). So a forecast that does not come true lapses.
+//! The forecast spares the machine building replies that there is no room for. Requests that wait for a dead group bring no
+//! reply, and must not keep those behind them from being read (Rule 5). So a forecast that does not come true lapses. If the
+//! replies were only late, those without room are [deferred](super::deferred).
 
 use rightlink_tree::MAX_VALUE_BYTES;
 use rightlink_wire::{Cost, Op, Outcome, Scan};
@@ -14,9 +15,16 @@ pub struct Forecast {
     /// For the requests in flight, except for so many that have lapsed.
     bytes: usize,
     lapsed: usize,
-    // These are moving averages. They start at the most, and fall only as answers prove small.
-    typical_value_bytes: usize,
-    typical_page_bytes: usize,
+    value: Typical,
+    page: Typical,
+}
+
+/// The size of one kind of answer.
+struct Typical {
+    /// A moving average. It starts at the most, and falls only as answers prove small.
+    bytes: usize,
+    /// How often the forecast has lapsed since the last such answer.
+    lapses: u32,
 }
 
 impl Forecast {
@@ -24,8 +32,8 @@ impl Forecast {
         Forecast {
             bytes: 0,
             lapsed: 0,
-            typical_value_bytes: MAX_VALUE_BYTES,
-            typical_page_bytes: Scan::MAX_BYTES as usize,
+            value: Typical { bytes: MAX_VALUE_BYTES, lapses: 0 },
+            page: Typical { bytes: Scan::MAX_BYTES as usize, lapses: 0 },
         }
     }
 
@@ -42,16 +50,25 @@ impl Forecast {
     /// forecast again, until replies show their size.
     pub fn lapse(&mut self, in_flight: usize) {
         (self.bytes, self.lapsed) = (0, in_flight);
-        self.typical_value_bytes /= 2;
-        self.typical_page_bytes /= 2;
+        for typical in [&mut self.value, &mut self.page] {
+            typical.lapses = (typical.lapses + 1).min(usize::BITS - 1);
+        }
     }
 
-    pub fn note_request(&mut self, op: &Op) {
-        self.bytes += match op.declaration().cost {
-            Cost::Slight => LEAST_REPLY_BYTES,
-            Cost::Record => self.typical_value_bytes.max(LEAST_REPLY_BYTES),
-            Cost::Page(_) | Cost::Walk => self.typical_page_bytes.max(LEAST_REPLY_BYTES),
+    /// Whether some of the replies that are to come have no room kept for them.
+    pub fn has_lapsed(&self) -> bool {
+        self.lapsed > 0
+    }
+
+    /// Notes a request, and returns the likely size of its answer.
+    pub fn note_request(&mut self, op: &Op) -> usize {
+        let typical = match op.declaration().cost {
+            Cost::Slight => &Typical { bytes: 0, lapses: 0 },
+            Cost::Record => &self.value,
+            Cost::Page(_) | Cost::Walk => &self.page,
         };
+        self.bytes += (typical.bytes >> typical.lapses).max(LEAST_REPLY_BYTES);
+        typical.bytes
     }
 
     /// Notes the reply to one of `in_flight` requests. It does not know which, and so takes off their average.
@@ -59,10 +76,10 @@ impl Forecast {
         self.bytes -= self.bytes / self.awaited(in_flight).max(1);
         self.lapsed = self.lapsed.min(in_flight - 1);
         let typical = match outcome {
-            Outcome::Value(_) | Outcome::Found { .. } => &mut self.typical_value_bytes,
-            page if page.is_read() => &mut self.typical_page_bytes,
+            Outcome::Value(_) | Outcome::Found { .. } => &mut self.value,
+            page if page.is_read() => &mut self.page,
             _ => return,
         };
-        *typical = (7 * *typical + outcome.payload_bytes()) / 8;
+        *typical = Typical { bytes: (7 * typical.bytes + outcome.payload_bytes()) / 8, lapses: 0 };
     }
 }

@@ -1,6 +1,6 @@
 //! Tests of the machine's budgets, with callers that leave replies unread or requests half sent.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::thread;
@@ -27,6 +27,9 @@ struct Machine {
     driver: EventLoop,
     quota: Quota,
     served: Vec<(ClientId, Request)>,
+    /// While the leader is late, requests pile up in `unanswered`.
+    is_late: bool,
+    unanswered: VecDeque<(ClientId, Request)>,
 }
 
 struct Caller {
@@ -38,7 +41,8 @@ impl Machine {
     fn new() -> Machine {
         let driver = EventLoop::new().unwrap();
         let clients = Clients::new(IoThreads::WhenBusy(0), &driver, &Readings::default()).unwrap();
-        Machine { clients, driver, quota: Quota::of_this_process(), served: Vec::new() }
+        let (served, is_late, unanswered) = Default::default();
+        Machine { clients, driver, quota: Quota::of_this_process(), served, is_late, unanswered }
     }
 
     fn connect(&mut self, party: &str) -> Caller {
@@ -57,7 +61,10 @@ impl Machine {
         let has_news = self.clients.wait(&mut self.driver, Some(Instant::now() + timeout));
         let mut requests = VecDeque::new();
         self.clients.receive(&mut requests);
-        for (client, request) in requests {
+        self.unanswered.append(&mut requests);
+        while !self.is_late
+            && let Some((client, request)) = self.unanswered.pop_front()
+        {
             let outcome = match &request.op {
                 Op::Get { key } if key == "stalled" => continue,
                 Op::Scan(scan) if scan.from == "stalled" => continue,
@@ -139,6 +146,34 @@ fn slow_readers_of_many_parties_are_held_back_and_lose_nothing() {
     assert_eq!(machine.count_served(&mut other, 1020), 1020);
     // The last has no help from those who hold the budget.
     slow.iter_mut().rev().for_each(|caller| assert_eq!(machine.count_served(caller, 100), 100));
+}
+
+/// Bugs 641 and 795: every forecast lapses, and then all the answers come.
+#[test]
+fn slow_readers_lose_nothing_to_a_late_leader_and_leave_room_for_another_caller() {
+    const LOOKUPS: u64 = 200;
+    let mut machine = Machine { is_late: true, ..Machine::new() };
+    let mut slow: Vec<_> = (0..12).map(|party| machine.connect(&party.to_string())).collect();
+    let requests = Vec::from_iter((0..LOOKUPS).flat_map(|id| encode(id, Op::Get { key: "large".into() })));
+    slow.iter_mut().for_each(|caller| machine.send(caller, &requests));
+    // One has nothing more to say, which must not cost it its answers.
+    slow[0].socket.shutdown(std::net::Shutdown::Write).unwrap();
+    let deadline = Instant::now() + PATIENCE;
+    while machine.unanswered.len() < slow.len() * LOOKUPS as usize {
+        assert!(Instant::now() < deadline, "the forecasts do not lapse");
+        machine.turn(Duration::from_millis(5));
+    }
+    machine.is_late = false;
+    machine.run_until_idle();
+
+    let mut other = machine.connect("other");
+    machine.send(&mut other, &lookups("large", 20));
+    assert_eq!(machine.count_served(&mut other, 20), 20);
+    for caller in slow.iter_mut().rev() {
+        let replies = (0..LOOKUPS).map(|_| machine.next_reply(caller));
+        let served = BTreeSet::from_iter(replies.filter(|reply| !is_refusal(reply)).map(|reply| reply.id));
+        assert_eq!(served.len(), LOOKUPS as usize);
+    }
 }
 
 #[test]

@@ -7,6 +7,7 @@
 //! Each of a node's shards has rooms of its own, and [`dispatch`] carries requests and replies between them.
 
 mod connection;
+mod deferred;
 mod dispatch;
 mod forecast;
 #[cfg(test)]

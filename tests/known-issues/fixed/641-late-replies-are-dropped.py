@@ -1,11 +1,10 @@
 """Callers at 32 addresses each ask every node for a large value 300 times, and are two seconds late to read the replies.
 No answer may be dropped, and another caller must get the value meanwhile.
 
-With `late`, the key's leader is paused while the first few callers begin in turn. The control, in which it is not, needs an idle computer.
+With `late`, the key's leader is paused while the first few callers begin in turn.
 """
 
-# fails sometimes: late
-# passes: control
+# passes: late
 
 import json
 import os
