@@ -33,7 +33,6 @@ with Site() as site:
     site.cut(others, [OPERATOR])
 
     site.until(lambda: site.cli("get", "1/1/p", at=old).stdout.strip() == "old", "the two did not run on")
-    # The leader first asks the electors about the recovery. On a late machine that takes longer than a request may wait.
     refusals = [raw.failure(raw.Conn(site.port + node).ask(LOOKUP + told)) for node in old]
 
     def metrics(node: int) -> str:

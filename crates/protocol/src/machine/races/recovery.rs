@@ -1,10 +1,11 @@
 //! Rule 11: a recovery's roster may be late in reaching a group, or a disk.
 
 use rightlink_tree::Fences;
-use rightlink_wire::{INDEX_START, Op, Outcome, Write};
+use rightlink_wire::{INDEX_START, Op, Outcome, Seen, Write};
 
-use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
+use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio, get};
 use crate::admin::{AdminReply, AdminRequest, Setting};
+use crate::message::Message;
 use crate::recovery::{Fence, GroupRequest, RecoveryReply, RecoveryRequest};
 use crate::roster::{RecoveryNumber, SpentGroups};
 
@@ -21,6 +22,29 @@ fn a_roster_that_has_not_heard_of_a_recovery_does_not_lift_its_fence() {
         let outcome = trio.call(leader, Op::from(&request));
         assert!(matches!(outcome, Outcome::Admin(_)), "{outcome:?}");
         trio.run_ms(1000);
+    }
+}
+
+/// A machine that has just stood still waits longer for the electors than a request may.
+#[test]
+fn a_request_that_names_an_unknown_recovery_is_told_so_however_late_the_electors_are() {
+    for role in 0..2 {
+        let mut trio = Trio::new();
+        let machines = trio.roles();
+        for _ in 0..4 {
+            machines.into_iter().for_each(|machine| trio.suspend(machine));
+            trio.run_ms(600);
+            machines.into_iter().for_each(|machine| trio.resume(machine));
+            trio.run_ms(50);
+        }
+        trio.hold(|packet| matches!(packet.message(), Message::Quorum(_)));
+        let mut seen = Seen::default();
+        seen.recovery = 1;
+        let outcome = trio.call_presenting(seen, trio.roles()[role], get());
+        assert!(
+            matches!(&outcome, Outcome::Failed(failure) if failure.message.contains("not heard of recovery")),
+            "{outcome:?}"
+        );
     }
 }
 

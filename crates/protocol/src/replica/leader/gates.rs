@@ -27,6 +27,8 @@ pub(super) enum Stop {
     Redirect,
     /// Its client has heard of a recovery that this group has not.
     RefuseForMissedRecovery,
+    /// The same, unless the electors soon tell of that recovery.
+    AwaitElectors,
     RefuseAsRolledBack(GroupId),
     /// It waits until more of the log has been applied, or another group has checked a receipt.
     Park,
@@ -57,6 +59,7 @@ impl Leader {
             Stop::Redirect => self.redirect(query, core, env),
             Stop::RefuseForMissedRecovery => receipts::refuse_for_missed_recovery(query, core, env),
             Stop::RefuseAsRolledBack(group) => receipts::refuse_as_rolled_back(query, group, env),
+            Stop::AwaitElectors => self.await_electors(query, core, env),
             Stop::Park => self.park(query, env),
             Stop::AwaitFirstCommit => self.await_first_commit(query, core, env),
             Stop::AwaitRound => self.await_round(query, env),
@@ -72,12 +75,12 @@ impl Leader {
             return Err(Stop::Answer(Answer::lapsed()));
         }
         self.admission.claim_value(query, &self.proposals, env);
-        if !self.may_read(core) {
-            return Err(Stop::Park);
-        }
         if core.has_missed_recovery(&query.seen, env) {
             let may_hear_of_it = receipts::awaits_electors(query, core, env);
-            return Err(if may_hear_of_it { Stop::Park } else { Stop::RefuseForMissedRecovery });
+            return Err(if may_hear_of_it { Stop::AwaitElectors } else { Stop::RefuseForMissedRecovery });
+        }
+        if !self.may_read(core) {
+            return Err(Stop::Park);
         }
         if core.lacks_receipt(&query.seen) {
             if planted!(UnconfirmedLeaderJudgesReceipt) {
