@@ -232,8 +232,6 @@ impl LocalCluster {
         }
         if let Some(zone) = self.hosts.get(node).and_then(|host| host.zone.as_ref()) {
             command.args(["--zone", zone]);
-        } else if let Some(zones) = self.settings.zones {
-            command.arg(format!("--zone=zone-{}", node % zones));
         }
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -30,8 +29,6 @@ pub struct Settings {
     /// The nodes are started with `--trust-watermark`.
     #[serde(default)]
     pub trust_watermarks: bool,
-    /// Node I is in the zone `zone-K`, where K is I modulo this.
-    pub zones: Option<NonZeroUsize>,
 }
 
 impl Settings {

@@ -23,7 +23,6 @@ fn settings(ports: &PortLease) -> Settings {
         base_port: ports.base(),
         watermark_dir: None,
         trust_watermarks: false,
-        zones: None,
         leaf_records: Some(8),
         fanout: None,
         cache_mb: None,

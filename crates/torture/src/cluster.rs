@@ -84,7 +84,6 @@ impl Cluster {
             secure,
             watermark_dir: None,
             trust_watermarks,
-            zones: None,
         };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
         let tls = local.admin_dir().map(|dir| Credentials::load(&dir)).transpose()?;

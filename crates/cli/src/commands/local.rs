@@ -1,7 +1,6 @@
 //! `rightlink local up`, `start` and `down`
 
 use std::io::{self, IsTerminal};
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -63,9 +62,6 @@ struct Wishes {
     /// How many protocol threads each node runs [default: what suits its share of the cores]
     #[arg(long, value_name = "N", value_parser = super::node::shard_count())]
     shards: Option<u16>,
-    /// Deal the nodes out in turn to so many zones, named zone-0, zone-1 and so on
-    #[arg(long, value_name = "N")]
-    zones: Option<NonZeroUsize>,
     /// Node I keeps its watermark in W/node-I/ [default: D/watermarks]
     #[arg(long, value_name = "W", value_parser = absolute_path)]
     watermark_dir: Option<PathBuf>,
@@ -124,7 +120,6 @@ async fn up(
             secure: false,
             watermark_dir: None,
             trust_watermarks: false,
-            zones: None,
         };
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
         // Files that were there before the settings are not ours to delete.
@@ -164,7 +159,6 @@ impl Wishes {
             secure: self.secure || settings.secure,
             watermark_dir: self.watermark_dir.clone().or(settings.watermark_dir.clone()),
             trust_watermarks: self.trust_watermarks || settings.trust_watermarks,
-            zones: self.zones.or(settings.zones),
         }
     }
 }

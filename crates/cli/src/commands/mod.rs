@@ -21,7 +21,6 @@ mod import;
 mod init;
 mod local;
 mod locate;
-mod may_reboot;
 mod move_leaves;
 mod node;
 mod proxy;
@@ -161,11 +160,6 @@ pub enum Command {
     Locate(locate::Args),
     /// Show every machine, what is wrong, and what to do about it
     Status(status::Args),
-    /// Say whether a host or a zone may reboot now, and exit with 1 if not
-    ///
-    /// It may if every group would serve meanwhile, and would need no operator afterwards. The answer reserves nothing, so
-    /// ask for one reboot at a time.
-    MayReboot(may_reboot::Args),
     /// Print who deleted ranges, restored, changed settings or operated the cluster, oldest first
     ///
     /// Each act is recorded before it begins, so one that was then refused or interrupted is listed too. Every machine
@@ -256,7 +250,6 @@ impl Command {
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),
-            Command::MayReboot(args) => block_on(may_reboot::run(target, args)),
             Command::Audit(args) => block_on(audit::run(target, args)),
             Command::Check(args) => check::run(target, args),
             Command::Set(args) => block_on(set::run(target, args)),

@@ -311,31 +311,6 @@ fn a_watermark_inside_the_data_directory_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_script_may_reboot_a_zone_only_while_the_others_can_serve() {
-    let cluster = Cluster::up(6, &format!("{SMALL_NODES} --zones 3"));
-    let reboot = rebooter(&cluster).await;
-    let is_allowed =
-        |zone: &str| fetch(&cluster.local.address(5), &format!("/may-reboot?of={zone}")).unwrap().0 == 200;
-    until("a zone may reboot", || is_allowed("zone-0")).await;
-    // One slow sync is a reason to wait.
-    let consent = async || Some(cluster.run("may-reboot zone-0")).filter(|ran| ran.code != Some(1));
-    assert!(eventually("the command agrees", consent).await.succeeds().contains(&cluster.local.address(3)));
-    cluster.run("may-reboot zone-0 zone-1").fails(1, "Too few members would be left");
-    cluster.run("may-reboot zone-3").fails(2, "no machine has");
-    assert_eq!(fetch(&cluster.local.address(5), "/may-reboot?of=zone-3").unwrap().0, 400);
-    assert_eq!(fetch(&cluster.local.address(5), "/may-reboot").unwrap().0, 503, "all are on this host");
-
-    cluster.local.kill(&[0, 3]).unwrap();
-    assert!(!is_allowed("zone-1"));
-    until_serving(&cluster).await;
-    cluster.run("may-reboot zone-1").fails(1, &cluster.local.address(0));
-    [0, 3].into_iter().for_each(&reboot);
-    until("the next zone may reboot", || is_allowed("zone-1")).await;
-    cluster.local.kill(&[1, 4]).unwrap();
-    cluster.run("put key value").succeeds();
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_makes_its_removed_mark_again() {
     let cluster = Cluster::up(3, SMALL_NODES);
     let marks = [1, 2, 3].map(|machine| rightlink_disk::mark_path(cluster.id(), MachineId(machine)).unwrap());

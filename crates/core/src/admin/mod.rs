@@ -175,8 +175,6 @@ pub enum AdminRequest {
     /// A bulk load has ended, and the right edges of its depots are to be spread by their sizes. It is `Done` once they have moved,
     /// or after a second or two. Any machine will do. It does nothing before format 11.
     PlaceEdges(Vec<LoadedDepot>),
-    /// Gives an idle log something to sync, so that the machine's status soon shows whether its disk has hung. Needs format 11.
-    TryDisk,
     /// The roster, for a machine that has restarted. It fails as busy while that machine's removal is not on the disk. Needs format 11.
     RosterFor(MachineId),
 }
@@ -307,7 +305,6 @@ impl AdminRequest {
                 | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
                 | AdminRequest::Tables(_)
-                | AdminRequest::TryDisk
                 | AdminRequest::RosterFor(_)
                 | AdminRequest::RevokedAtFounding
                 | AdminRequest::Summary { .. }

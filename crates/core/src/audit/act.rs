@@ -110,7 +110,6 @@ impl Act {
             | AwaitQuorum(_)
             | RevokedAtFounding
             | Tables(_)
-            | TryDisk
             | RosterFor(_)
             | Found(_)
             | Draft(_)

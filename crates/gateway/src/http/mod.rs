@@ -8,7 +8,6 @@ mod health;
 mod metrics;
 mod problem;
 mod proxy;
-mod reboots;
 mod targets;
 
 use std::sync::Arc;
@@ -35,7 +34,6 @@ pub(crate) fn routes(store: &Store) -> Router {
     let lookout = Lookout::start(store);
     Router::new()
         .route("/metrics", get(metrics::serve).layer(Extension(lookout.clone())))
-        .route("/may-reboot", get(reboots::serve).layer(Extension(lookout.clone())))
         .route("/targets", get(targets::serve))
         .merge(console::routes(lookout))
         .route_layer(from_fn(require_sight))

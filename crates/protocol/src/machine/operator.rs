@@ -179,10 +179,6 @@ impl Machine {
             AdminRequest::Roster | AdminRequest::RosterFor(_) => {
                 Sequel::Reply(AdminReply::Roster(Box::new(roster.without_receipt_key())))
             }
-            AdminRequest::TryDisk => {
-                self.env.storage.log.sync_if_idle();
-                done
-            }
             AdminRequest::Naming(_) => {
                 return Err(invalid("only a server knows what its callers have named"));
             }

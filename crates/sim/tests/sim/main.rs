@@ -24,7 +24,6 @@ mod hung_witness;
 mod index_build;
 mod late_writes;
 mod lost_electors;
-mod may_reboot;
 mod merges;
 mod moving_ranges;
 mod no_operator;

@@ -55,7 +55,6 @@ pub async fn run(args: Args) -> Result {
         secure: false,
         watermark_dir: None,
         trust_watermarks: false,
-        zones: None,
         nodes: args.nodes.into(),
         base_port: ports.base(),
         // Small nodes, so that the tree is seen to grow within a minute.

@@ -75,7 +75,6 @@ impl Cluster {
             secure: false,
             watermark_dir: None,
             trust_watermarks: false,
-            zones: None,
         };
         let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
         let cluster = Cluster { local, id: None, dir, _ports: Box::new(ports), _turn: turn };

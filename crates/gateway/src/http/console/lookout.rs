@@ -3,7 +3,6 @@
 //! All viewers wait for the same next picture. After each one the lookout rests in proportion to the questions
 //! that it asked, and if nobody is waiting, it asks none.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,10 +26,8 @@ const TIMEOUT: Duration = Duration::from_secs(4);
 const PERIODS_A_RATE: u32 = 4;
 
 /// What the last census found.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Picture {
-    pub census: Arc<Census>,
-    began: Instant,
     /// All that the console shows.
     pub json: Bytes,
     /// How many problems `rightlink status` would list.
@@ -39,18 +36,11 @@ pub struct Picture {
     pub has_blocked_keys: bool,
 }
 
-impl fmt::Debug for Picture {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        out.debug_struct("Picture").field("problems", &self.problems).finish_non_exhaustive()
-    }
-}
-
 /// `None` until the first census.
 type Latest = Option<Result<Picture, Problem>>;
 
 #[derive(Clone)]
 pub struct Lookout {
-    pub fleet: Arc<Fleet>,
     wanted: Arc<Notify>,
     pictures: watch::Receiver<Latest>,
 }
@@ -61,9 +51,8 @@ impl Lookout {
             Fleet::new(vec![store.address.as_str().into()], TIMEOUT, store.client.credentials().cloned())
                 .bound_by(store.client.binding());
         let (wanted, (sender, pictures)) = (Arc::new(Notify::new()), watch::channel(None));
-        let fleet = Arc::new(fleet);
-        tokio::spawn(keep_watch(fleet.clone(), wanted.clone(), sender));
-        Lookout { fleet, wanted, pictures }
+        tokio::spawn(keep_watch(fleet, wanted.clone(), sender));
+        Lookout { wanted, pictures }
     }
 
     /// Waits for the next census.
@@ -74,17 +63,6 @@ impl Lookout {
         self.pictures.borrow().clone().expect("a census was taken")
     }
 
-    /// Waits for a census that begins after this call, and so shows all that the caller has done.
-    pub async fn fresh(self) -> Result<Picture, Problem> {
-        let asked = Instant::now();
-        loop {
-            let picture = self.clone().next().await?;
-            if picture.began >= asked {
-                return Ok(picture);
-            }
-        }
-    }
-
     /// Returns the last census at once, if it succeeded, and has another taken for the next call.
     pub fn latest(&self) -> Option<Picture> {
         self.wanted.notify_one();
@@ -92,14 +70,14 @@ impl Lookout {
     }
 }
 
-async fn keep_watch(fleet: Arc<Fleet>, wanted: Arc<Notify>, pictures: watch::Sender<Latest>) {
-    let (mut earlier, mut period) = (None::<(Instant, Arc<Census>)>, SHORTEST_PERIOD);
+async fn keep_watch(fleet: Fleet, wanted: Arc<Notify>, pictures: watch::Sender<Latest>) {
+    let (mut earlier, mut period) = (None::<(Instant, Census)>, SHORTEST_PERIOD);
     let mut upkeep = Upkeep::default();
     loop {
         wanted.notified().await;
         let began = Instant::now();
         let picture = async {
-            let census = Arc::new(Census::take_confirmed(&fleet).await.map_err(Problem::unavailable)?);
+            let census = Census::take_confirmed(&fleet).await.map_err(Problem::unavailable)?;
             // The counters are those of the last look.
             let taken = if census.looks() == 1 { began } else { Instant::now() };
             let recent = earlier.take().filter(|&(at, _)| began - at < PERIODS_A_RATE * period);
@@ -108,8 +86,6 @@ async fn keep_watch(fleet: Arc<Fleet>, wanted: Arc<Notify>, pictures: watch::Sen
             let mut json = picture::of(&census, rates.as_ref(), period);
             json["upkeep"] = upkeep.look(&census, &fleet).await;
             let picture = Picture {
-                census: census.clone(),
-                began,
                 json: json.to_string().into(),
                 problems: diagnosis::problems(&census).len(),
                 has_blocked_keys: census.has_blocked_keys(),
