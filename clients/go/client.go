@@ -1,111 +1,242 @@
-// Package rightlink is the Go client of Rightlink.
-//
-//	client, err := rightlink.Connect(ctx, "3f9c2e71b04ad856@10.0.0.1:7400,10.0.0.2:7400", rightlink.Options{})
-//	if err != nil {
-//		return err
-//	}
-//	defer client.Close()
-//	_, err = client.Put(ctx, rightlink.NewKey(17, time.Now(), "1Z9"), []byte("belt 4"))
-//
-// A client runs the rightlink program as a child process, which goes straight to each key's leader, and retries through failures.
-// So that program must be installed. The package itself needs neither cgo nor any other module.
-//
-// A call that fails returns a [*RefusedError] if it has changed nothing, and an [*UnknownError] if it may have.
-package rightlink
+package main
 
 import (
-	"cmp"
 	"context"
-	"sync"
-	"sync/atomic"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "rightlink/storepb"
 )
 
-// Options are a client's settings. The zero value suits a cluster without TLS.
-type Options struct {
-	// Timeout is for each key, or each page of a scan, retries included. It is 10 seconds unless set, and at most eight minutes.
-	// A context's deadline can only shorten it.
-	Timeout time.Duration
-	// TLS is a directory from `rightlink cert issue`. Each new connection uses its files as they are by then.
-	TLS string
-	// Program is the path of the rightlink program, if that is not on the PATH.
-	Program string
+const (
+	// A machine that is frozen holds a call for this long.
+	attemptTimeout = 3 * time.Second
+	callTimeout    = time.Minute
+	firstPause     = 10 * time.Millisecond
+	longestPause   = time.Second
+	stampLife      = time.Minute
+	// A write lapses this much before the client gives it up, in case the clocks differ.
+	clockMargin = 250 * time.Millisecond
+
+	leastStreamBytes, mostStreamBytes = 8 << 10, 1 << 20
+)
+
+// No other machine would give a different answer than one of these.
+var finalCodes = []codes.Code{codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated, codes.Aborted, codes.DataLoss}
+
+// Only a stolen proxy can have made a write before its first attempt, and its word would confirm a retry.
+var errForeseen = errors.New("a proxy has used the write's id, and the records do not show the write")
+
+// A client makes one call at a time, and keeps to one machine until that one fails it.
+type client struct {
+	cluster   string
+	machines  []*grpc.ClientConn
+	current   int
+	session   uint64
+	writes    uint64
+	stamp     *pb.GetStampResponse
+	stampedAt time.Time
 }
 
-// A Client makes calls of one cluster. Goroutines may share it, and their calls then share its connections.
-type Client struct {
-	*connection
-	// Each is nil unless this is a view of a table or at a snapshot.
-	table, snapshot []byte
-	isView          bool
-}
-
-// A connection is what a client and its views share.
-type connection struct {
-	address string
-	options Options
-	sidecar atomic.Pointer[sidecar]
-	// It is held while a sidecar is being replaced.
-	mutex    sync.Mutex
-	isClosed bool
-}
-
-// Connect starts a client of the cluster at this address, as `rightlink init` printed it. It is no error if no machine answers
-// just now, since each call keeps trying until its timeout. Keep one client for the life of a program.
-func Connect(ctx context.Context, address string, options Options) (*Client, error) {
-	if options.Timeout < 0 {
-		return nil, invalid("the timeout is negative")
+func connect(address, tlsDir string) (*client, error) {
+	cluster, hosts, found := strings.Cut(address, "@")
+	if !found {
+		return nil, fmt.Errorf("%q is not an address of the form ID@HOST:PORT,HOST:PORT", address)
 	}
-	options.Timeout = min(cmp.Or(options.Timeout, 10*time.Second), 8*time.Minute)
-	options.Program = cmp.Or(options.Program, "rightlink")
-	first, err := startSidecar(ctx, address, options, false)
+	transport, err := loadCredentials(tlsDir)
 	if err != nil {
 		return nil, err
 	}
-	shared := &connection{address: address, options: options}
-	shared.sidecar.Store(first)
-	return &Client{connection: shared}, nil
-}
-
-// Close ends the calls of the client and of its views. A write that was under way has an unknown outcome.
-// Closing a view does nothing.
-func (c *Client) Close() error {
-	if c.isView {
-		return nil
+	if tlsDir != "" {
+		transport = renewedCredentials{transport, tlsDir}
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isClosed = true
-	c.sidecar.Load().stop()
-	return nil
-}
-
-// Table returns a view of the client whose every call is for the keys of that table. It asks a machine, so keep the view.
-// Once the table has been dropped, the view's calls fail with [ErrNoSuchTable], even if the name is used again.
-func (c *Client) Table(ctx context.Context, name string) (*Client, error) {
-	answer, err := c.read(ctx, c.request("table").text(name))
-	if err != nil {
-		return nil, err
-	}
-	return &Client{c.connection, answer.bytes(), c.snapshot, true}, nil
-}
-
-// running returns the sidecar, or a new one if it has died.
-func (c *connection) running(ctx context.Context) (*sidecar, error) {
-	if current := c.sidecar.Load(); !current.hasEnded() {
-		return current, nil
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.isClosed {
-		return nil, &RefusedError{Message: "the client is closed. Nothing was changed."}
-	}
-	if c.sidecar.Load().hasEnded() {
-		next, err := startSidecar(ctx, c.address, c.options, true)
+	c := &client{cluster: cluster, session: max(1, rand.Uint64())}
+	for host := range strings.SplitSeq(hosts, ",") {
+		machine, err := grpc.NewClient(strings.TrimSpace(host), grpc.WithTransportCredentials(transport))
 		if err != nil {
 			return nil, err
 		}
-		c.sidecar.Store(next)
+		c.machines = append(c.machines, machine)
 	}
-	return c.sidecar.Load(), nil
+	c.current = rand.IntN(len(c.machines))
+	return c, nil
+}
+
+// renewedCredentials reads the files again for each new connection, so that certificates can be replaced without a restart.
+type renewedCredentials struct {
+	credentials.TransportCredentials
+	dir string
+}
+
+func (r renewedCredentials) ClientHandshake(ctx context.Context, host string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	current, err := loadCredentials(r.dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	return current.ClientHandshake(ctx, host, conn)
+}
+
+func (r renewedCredentials) Clone() credentials.TransportCredentials {
+	return r
+}
+
+func loadCredentials(dir string) (credentials.TransportCredentials, error) {
+	if dir == "" {
+		return insecure.NewCredentials(), nil
+	}
+	own, err := tls.LoadX509KeyPair(filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem"))
+	if err != nil {
+		return nil, err
+	}
+	authority, err := os.ReadFile(filepath.Join(dir, "ca.pem"))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("ca.pem in %s holds no certificate", dir)
+	}
+	return credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{own}, RootCAs: roots}), nil
+}
+
+// host returns the address of the machine that the client is keeping to.
+func (c *client) host() string {
+	return c.machines[c.current].Target()
+}
+
+// retry makes a call at one machine after another, until it succeeds, cannot succeed, or the time is up.
+func (c *client) retry(call func(context.Context, pb.StoreClient) error) error {
+	named := metadata.AppendToOutgoingContext(context.Background(), "rightlink-cluster-id", c.cluster)
+	began := time.Now()
+	for pause := firstPause; ; pause = min(2*pause, longestPause) {
+		ctx, cancel := context.WithTimeout(named, attemptTimeout)
+		err := call(ctx, pb.NewStoreClient(c.machines[c.current]))
+		cancel()
+		if err == nil || err == errForeseen || slices.Contains(finalCodes, status.Code(err)) || time.Since(began) > callTimeout {
+			return err
+		}
+		c.current = (c.current + 1) % len(c.machines)
+		time.Sleep(pause/2 + rand.N(pause/2))
+	}
+}
+
+// fetchStamp reads the cluster's clock, unless the client has a recent stamp.
+func (c *client) fetchStamp(ctx context.Context, store pb.StoreClient, key []byte) error {
+	if time.Since(c.stampedAt) <= stampLife {
+		return nil
+	}
+	stamp, err := store.GetStamp(ctx, &pb.GetStampRequest{Key: key})
+	if err == nil {
+		c.stamp, c.stampedAt = stamp, time.Now()
+	}
+	return err
+}
+
+// put stores a record. Every attempt carries the same id, so the write takes effect at most once. Each also carries a
+// deadline, so once callTimeout has passed, the write cannot replace a later one.
+func (c *client) put(key, value []byte) error {
+	lapsesAt := time.Now().Add(callTimeout - clockMargin)
+	var id *pb.WriteId
+	allRefused := true
+	err := c.retry(func(ctx context.Context, store pb.StoreClient) error {
+		if err := c.fetchStamp(ctx, store, key); err != nil {
+			return err
+		}
+		if id == nil {
+			c.writes++
+			id = &pb.WriteId{Session: c.session, Number: c.writes, Stamp: c.stamp.Stamp, SettledBelow: c.writes, Nonce: rand.Uint64()}
+		}
+		notAfter := max(0, int64(c.stamp.Stamp)+lapsesAt.Sub(c.stampedAt).Milliseconds())
+		deadline := &pb.Deadline{NotAfter: uint64(notAfter), Run: c.stamp.Run, IsFirstAttempt: allRefused}
+		var trailer metadata.MD
+		_, err := store.Put(ctx, &pb.PutRequest{Key: key, Value: value, Id: id, Deadline: deadline}, grpc.Trailer(&trailer))
+		if status.Code(err) == codes.DeadlineExceeded {
+			c.stampedAt = time.Time{}
+		}
+		if allRefused && reasonOf(err, trailer) == pb.Failure_ID_USED_BY_PROXY {
+			err = errForeseen
+		}
+		allRefused = allRefused && slices.Contains(trailer.Get("rightlink-outcome"), "refused")
+		return err
+	})
+	if err == nil {
+		return nil
+	}
+	c.stampedAt = time.Time{}
+	if allRefused {
+		return fmt.Errorf("nothing was stored: %w", err)
+	}
+	return fmt.Errorf("it may have been stored, or may yet be: %w", err)
+}
+
+// reasonOf returns why a call failed. A machine of the release 49cb1986 sends no reason, so its words must tell.
+func reasonOf(err error, trailer metadata.MD) pb.Failure_Reason {
+	if names := trailer.Get("rightlink-reason"); len(names) > 0 {
+		return pb.Failure_Reason(pb.Failure_Reason_value[names[0]])
+	}
+	if strings.Contains(status.Convert(err).Message(), errForeseen.Error()) {
+		return pb.Failure_ID_USED_BY_PROXY
+	}
+	return pb.Failure_UNSTATED
+}
+
+// fitToLink has the next stream bring more if the one that began then was quick, and otherwise less.
+func fitToLink(next *pb.ScanRequest, began time.Time) {
+	if time.Since(began) < attemptTimeout/3 {
+		next.MaxBytes = min(2*next.MaxBytes, mostStreamBytes)
+	} else {
+		next.MaxBytes = max(next.MaxBytes/2, leastStreamBytes)
+	}
+}
+
+// scan visits the records from start up to but not including end, in order and each once.
+func (c *client) scan(start, end []byte, visit func(key, value []byte)) error {
+	// A stream brings only as much as fits well within an attempt, and the next begins at its last cursor.
+	rest := &pb.ScanRequest{Start: start, End: end, MaxBytes: leastStreamBytes}
+	for more := true; more; {
+		err := c.retry(func(ctx context.Context, store pb.StoreClient) error {
+			defer fitToLink(rest, time.Now())
+			pages, err := store.Scan(ctx, rest)
+			if err != nil {
+				return err
+			}
+			for more = false; ; more = true {
+				page, err := pages.Recv()
+				if err == io.EOF {
+					return nil
+				} else if err != nil {
+					return err
+				}
+				for _, row := range page.Rows {
+					visit(row.Key, row.Value)
+				}
+				if page.Cursor == nil {
+					more = false
+					return nil
+				}
+				rest.Start = page.Cursor
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ any other ending whatever explains it. A `scan` is of that key alone, and a `put
 that the key with `-left` added has no record.
 """
 
+import os
 import signal
 import subprocess
 import sys
@@ -22,7 +23,6 @@ from pathlib import Path
 
 import pytest
 from cluster import PATIENCE_S, PROGRAM, Cluster, insist, until
-from libraries import ENVIRONMENT, JAVA, TARGET
 from wiretap import Fate, Wiretap, in_turn
 
 from rightlink import Key, Refused
@@ -32,8 +32,6 @@ DRIVERS = {
     "rust": [PROGRAM.parent / "examples/driver"],
     "python": [sys.executable, HERE / "driver.py", "blocking"],
     "asyncio": [sys.executable, HERE / "driver.py", "asyncio"],
-    "go": [TARGET / "go/driver"],
-    "java": [*JAVA, "rightlink.Driver"],
 }
 (_, *CALLS), *ROWS = (line.split() for line in (HERE / "cases.txt").read_text().splitlines() if line and line[0] != "#")
 READS = {"get", "scan", "consistent_export"}
@@ -56,7 +54,7 @@ class Caller:
         self.before, self.overwritten = None if call == "put_if_absent" else b"old", None
 
     def start(self, stack, address, timeout_s, tls, table):
-        command, env = [*DRIVERS[self.client], address, str(timeout_s)], ENVIRONMENT | ({"RIGHTLINK_TLS": str(tls)} if tls else {})
+        command, env = [*DRIVERS[self.client], address, str(timeout_s)], os.environ | ({"RIGHTLINK_TLS": str(tls)} if tls else {})
         env |= {} if table == "default" else {"RIGHTLINK_TABLE": table}
         self._process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=env)
         stack.enter_context(self._process)

@@ -63,8 +63,8 @@ need_python() {
 
 # Makes sure of a Go that is new enough, which Debian's and Ubuntu's seldom are.
 need_go() {
-    # The library itself needs less than its linter does.
-    local oldest=1.26.0
+    local oldest
+    oldest=$(sed -n 's/^go //p' clients/go/go.mod)
     is_at_least "$(go -C clients/go env GOVERSION 2>/dev/null)" "go$oldest" ||
         stop "Go $oldest or later is missing. Run this, and then try again:" "" \
             "    sudo rm -rf /usr/local/go && curl -fL https://go.dev/dl/go$oldest.linux-$(dpkg --print-architecture).tar.gz | sudo tar -xz -C /usr/local"

@@ -82,7 +82,7 @@ fn run() -> failure::Result {
     let Cli { command, mut target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     target.take_ids_of_machines(&program(), &matches);
     files::make_room();
-    if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_) | Command::Sidecar) {
+    if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_)) {
         ending::catch_signals();
     }
     if matches!(

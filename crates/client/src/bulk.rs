@@ -39,11 +39,6 @@ impl Bulk {
         Bulk { upload: window(), download: window(), client }
     }
 
-    /// Returns a clone that makes its calls with another clone of its client, such as that of a table.
-    pub fn with_client(&self, client: Client) -> Bulk {
-        Bulk { client, upload: self.upload.clone(), download: self.download.clone() }
-    }
-
     /// Returns the values in the order of the keys, or the first error that comes.
     pub async fn get_many(&self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, Error> {
         let mut values = vec![None; keys.len()];

@@ -74,23 +74,6 @@ impl Error {
         matches!(self, Error::Refused { reason, .. } if reason.may_be_cut_off)
     }
 
-    /// Returns the name by which the libraries of other languages know an error of this kind.
-    #[doc(hidden)]
-    pub fn class_name(&self) -> &'static str {
-        match self {
-            Error::Unknown { .. } => "OutcomeUnknown",
-            _ if self.is_expired() => "Expired",
-            _ if self.is_stale_cursor() => "StaleCursor",
-            _ if self.why() == Reason::SnapshotTooOld => "SnapshotTooOld",
-            _ if self.why() == Reason::NoSuchTable => "NoSuchTable",
-            _ if self.why() == Reason::SnapshotGap => "SnapshotGap",
-            Error::Invalid { .. } => "Invalid",
-            Error::Refused { kind: Some(FailureKind::Denied), .. } => "Denied",
-            Error::Refused { kind: Some(FailureKind::RolledBack), .. } => "RolledBack",
-            Error::Refused { .. } => "Refused",
-        }
-    }
-
     pub(crate) fn invalid(problem: String) -> Error {
         Error::Invalid { reason: problem.into() }
     }

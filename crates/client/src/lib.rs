@@ -45,7 +45,6 @@ mod error;
 mod export;
 mod feed;
 mod feed_cursors;
-mod feed_reader;
 mod feed_steps;
 mod key_text;
 mod parcels;
@@ -74,8 +73,6 @@ pub use count::{Counter, Counts};
 pub use error::Error;
 pub use export::Export;
 pub use feed::{Feed, Update};
-#[doc(hidden)]
-pub use feed_reader::{Changes, FeedReader};
 pub use feed_steps::{Step, Steps};
 pub use principal::Principal;
 pub use receipt_log::ReceiptLog;

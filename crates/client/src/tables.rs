@@ -27,12 +27,6 @@ impl Table {
     #[doc(hidden)]
     pub const NAME_LEASE: std::time::Duration = std::time::Duration::from_millis(100);
 
-    /// Returns the table that has been found before to have this name and id.
-    #[doc(hidden)]
-    pub fn known(name: String, id: TableId) -> Table {
-        Table { name: name.into(), id }
-    }
-
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyList};
-use rightlink_client::{Error, Rows};
+use rightlink_client::{Error, FailureKind, Reason, Rows};
 
 /// A key or a value. Only `bytes` will do, since any other type could have been meant in several ways.
 #[derive(Default)]
@@ -79,7 +79,19 @@ impl<'py> IntoPyObject<'py> for Exception {
     type Error = PyErr;
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
-        class(py, self.0.class_name())?.call1((self.0.to_string().replace('\n', " "),))
+        let name = match &self.0 {
+            error if error.is_expired() => "Expired",
+            error if error.is_stale_cursor() => "StaleCursor",
+            error if error.why() == Reason::SnapshotTooOld => "SnapshotTooOld",
+            error if error.why() == Reason::NoSuchTable => "NoSuchTable",
+            error if error.why() == Reason::SnapshotGap => "SnapshotGap",
+            Error::Invalid { .. } => "Invalid",
+            Error::Refused { kind: Some(FailureKind::Denied), .. } => "Denied",
+            Error::Refused { kind: Some(FailureKind::RolledBack), .. } => "RolledBack",
+            Error::Refused { .. } => "Refused",
+            Error::Unknown { .. } => "OutcomeUnknown",
+        };
+        class(py, name)?.call1((self.0.to_string().replace('\n', " "),))
     }
 }
 

@@ -15,6 +15,7 @@ use rightlink_client::{
 
 use crate::call::{Call, Output};
 use crate::convert::{Data, Exception, Records, all_data, raise};
+use crate::feed::Changes;
 use crate::fork::Own;
 use crate::items::Source;
 use crate::running::{Running, Settings, closed};
@@ -328,11 +329,12 @@ impl Core {
         follow: bool,
         from_now: bool,
     ) -> PyResult<Source> {
-        let (selection, on) = (selected.into_selection()?, self.running()?);
-        Ok(Source::new(
-            on.clone(),
-            on.client.read_feed(selection, cursor.unwrap_or_default().0, follow, from_now),
-        ))
+        let ranges = match selected.into_selection()? {
+            Selection { keys, depots: None, .. } => vec![keys],
+            selection => selection.ranges(),
+        };
+        let changes = |on| Changes::new(on, ranges, cursor.map(|cursor| cursor.0), follow, from_now);
+        self.running().map(|on| Source::new(on.clone(), changes(on)))
     }
 }
 

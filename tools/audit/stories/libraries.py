@@ -18,16 +18,11 @@ OUTCOMES = {"done": "ok", "refused": "refused", "condition": "refused", "unknown
 def built_drivers() -> dict[str, list[str]]:
     """The command of each driver that the checkout has built."""
     checkout, python = os.environ["CLIENT_CHECKOUT"], os.environ["CLIENT_PYTHON"]
-    classes = ":".join(f"{checkout}/target/java/{part}" for part in ("classes", "test-classes", "dependency/*"))
     drivers = {
         "rust": glob(f"{checkout}/target/*/examples/driver")[:1],
         "python": [python, f"{checkout}/tests/clients/driver.py", "blocking"] if python else [],
         "asyncio": [python, f"{checkout}/tests/clients/driver.py", "asyncio"] if python else [],
-        "go": glob(f"{checkout}/target/go/driver"),
-        "java": ["java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xlog:disable", "-cp", classes, "rightlink.Driver"],
     }
-    if not os.path.isdir(f"{checkout}/target/java/test-classes"):
-        del drivers["java"]
     return {name: command for name, command in drivers.items() if command}
 
 
@@ -37,15 +32,14 @@ class Caller(threading.Thread):
     def __init__(self, r: Rig, way: str, command: list[str], keys: list[str]) -> None:
         super().__init__(daemon=True)
         self.r, self.way, self.keys, self.is_wanted = r, way, keys, True
-        path = {"PATH": f"{r.tools}:{os.environ['PATH']}"}  # Go and Java find their sidecar there.
-        self.driver = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=os.environ | path)
+        self.driver = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def call(self, name: str, k: str, value: str = "-") -> None:
         start = now()
         print(name, k, value, file=self.driver.stdin, flush=True)
         ending, _, found = self.driver.stdout.readline().strip().partition(" ")
         if ending not in OUTCOMES:
-            self.r.expect("D76 D168", False, "a call ends as done, refused or unknown", (self.way, name, k, ending, found))
+            self.r.expect("D76", False, "a call ends as done, refused or unknown", (self.way, name, k, ending, found))
             self.is_wanted = False
         elif ending == "condition":
             self.r.claim("put/once", start, now(), k, value, outcome="refused")
@@ -75,7 +69,7 @@ class Caller(threading.Thread):
             sleep(random.uniform(0, 0.04))
 
 
-@story(200, safe="D1 D2 D71 D73 D76 D78 D116 D135 D168", python=True, secure=True, volatile=True, shards=2)
+@story(200, safe="D1 D2 D71 D73 D76 D78 D116 D135", python=True, secure=True, volatile=True, shards=2)
 def all_clients(r: Rig) -> None:
     """Each library has a patient and a hasty caller, directly and through a pair of proxies."""
     drivers = built_drivers()

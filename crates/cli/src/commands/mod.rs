@@ -31,7 +31,6 @@ mod restore;
 mod rewind;
 mod scan;
 mod set;
-mod sidecar;
 mod snapshot;
 mod status;
 mod table;
@@ -212,8 +211,6 @@ pub enum Command {
     /// Print a script that makes a shell complete commands and flags
     #[command(after_help = "For this shell:\n  source <(rightlink completions bash)")]
     Completions(completions::Args),
-    /// Make the calls of a Go or a Java program. Their libraries start this themselves
-    Sidecar,
     /// Suspend one kind of background work on every machine
     #[command(hide = true)]
     Hold(hold::Args),
@@ -229,7 +226,6 @@ impl Command {
             Command::Local(args) => block_on(local::run(target, args)),
             Command::Node(args) => node::run(target, args),
             Command::Proxy(args) => proxy::run(target, args),
-            Command::Sidecar => block_on_threads(0, sidecar::run()),
             Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),
             Command::Table(args) => block_on(table::run(target, args)),
