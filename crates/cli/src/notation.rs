@@ -56,10 +56,6 @@ pub struct InTable {
 }
 
 impl InTable {
-    pub fn name(&self) -> Option<&str> {
-        self.table.as_deref()
-    }
-
     /// Has the command's clients be for the table, and returns the notation for its keys.
     pub async fn enter(&self, target: &Target, notation: Notation) -> Result<Notation> {
         if let Some(name) = &self.table {

@@ -6,8 +6,7 @@ use rightlink_core::Depots;
 use rightlink_core::client::read_ahead::Crossings;
 use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::{
-    Op, Outcome, PREFIX_BYTES, Scan, Seen, Summary, SummaryPage, Wanted, depot_and_time, depot_bound,
-    depot_from, parcel_of, start_of_text,
+    Op, Outcome, Scan, Seen, Summary, SummaryPage, Wanted, depot_bound, depot_from, start_of_text,
 };
 use tokio::task::JoinHandle;
 
@@ -60,31 +59,6 @@ impl Selection {
             return self.keys.intersect(&Fences::all()).into_iter().collect();
         };
         depots.ranges().filter_map(|keys| keys.intersect(&self.keys)).collect()
-    }
-
-    /// Whether an export would give a record of this key.
-    pub fn contains(&self, key: &[u8]) -> bool {
-        let is_text = || {
-            start_of_text(depot_from(key)).is_some_and(|start| start[..] <= *key) && parcel_of(key).is_none()
-        };
-        let (depot, micros) = depot_and_time(key);
-        // The bounds are built only for a key that is too short to have a time.
-        let is_in_time = || match key.len() {
-            PREFIX_BYTES.. => self.since <= Some(micros) && self.until.is_none_or(|until| micros < until),
-            _ => self.times_at(depot).contains(key),
-        };
-        self.keys.contains(key)
-            && self.depots.as_ref().is_none_or(|depots| depots.run_around_bound(key).is_some())
-            && (!self.is_timed() || is_in_time() && !is_text())
-    }
-
-    /// Returns false only if it has none of these keys.
-    pub fn may_have_keys_in(&self, keys: &Fences) -> bool {
-        self.ranges().iter().filter_map(|range| range.intersect(keys)).any(|keys| {
-            let (first, last) =
-                (depot_from(&keys.low), keys.high.key().map_or(u32::MAX, |high| depot_from(high)));
-            !self.is_timed() || (first..=last).any(|depot| self.times_at(depot).overlaps(&keys))
-        })
     }
 
     /// Whether it selects by time, and so leaves out text.

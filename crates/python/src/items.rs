@@ -10,10 +10,8 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use rightlink_client::{Error, LazyExport, Pages, Rows};
-use rightlink_columns::Batch;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
-use crate::arrow::{Batches, RecordBatch};
 use crate::call::Call;
 use crate::convert::list_of_rows;
 use crate::fork::Own;
@@ -21,11 +19,6 @@ use crate::running::Running;
 
 pub trait Page: Send {
     fn items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>>;
-
-    /// Returns its rows, if it is a scan's or an export's.
-    fn rows(&self) -> Option<&Rows> {
-        None
-    }
 }
 
 pub type Fetching<'a> = BoxFuture<'a, Result<Option<Box<dyn Page>>, Error>>;
@@ -38,10 +31,6 @@ pub trait Paged: Send {
 impl Page for Rows {
     fn items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>> {
         list_of_rows(py, self)
-    }
-
-    fn rows(&self) -> Option<&Rows> {
-        Some(self)
     }
 }
 
@@ -85,43 +74,19 @@ pub struct Items {
     source: Py<Source>,
     /// What is left of the latest page, with the next item last.
     ready: Vec<Py<PyAny>>,
-    /// How its pages have been taken so far. Taking some in one way and the rest in another would leave both incomplete.
-    taken_as: Option<Taking>,
-}
-
-#[derive(PartialEq)]
-enum Taking {
-    Items,
-    Batches,
 }
 
 #[pymethods]
 impl Items {
     #[new]
     fn new(source: Py<Source>) -> Items {
-        Items { source, ready: Vec::new(), taken_as: None }
-    }
-
-    /// Returns an empty batch, which has the schema, and a source of the batches of all its rows.
-    #[expect(clippy::wrong_self_convention, reason = "Python cannot give an object up")]
-    fn into_batches(&mut self, is_text: bool) -> PyResult<(RecordBatch, Source)> {
-        if self.taken_as.is_some() {
-            return Err(begun());
-        }
-        let source = self.source.get();
-        let (running, pages) = (source.0.get()?.1.clone(), source.place()?.rest.take());
-        self.taken_as = Some(Taking::Batches);
-        let mut batch = Batch::new(running.client.current_table(), is_text);
-        Ok((RecordBatch::take_from(&mut batch), Source::new(running, Batches::new(pages, batch))))
+        Items { source, ready: Vec::new() }
     }
 
     /// Returns the call that reads the next page, if `__next__` would otherwise block for it.
     fn next_fetch(&mut self, py: Python<'_>) -> PyResult<Option<Call>> {
         if !self.ready.is_empty() {
             return Ok(None);
-        }
-        if *self.taken_as.get_or_insert(Taking::Items) != Taking::Items {
-            return Err(begun());
         }
         let mut place = self.source.get().place()?;
         if let Some(page) = &place.page {
@@ -158,8 +123,4 @@ impl Items {
 
 fn in_use() -> PyErr {
     PyRuntimeError::new_err("another thread or task is already waiting for this iterator")
-}
-
-fn begun() -> PyErr {
-    PyRuntimeError::new_err("this scan is being read in another way, so make a new one")
 }

@@ -10,7 +10,6 @@
 // A test program would have to be linked with an interpreter.
 #![cfg(not(test))]
 
-mod arrow;
 mod call;
 mod convert;
 mod core;
@@ -25,7 +24,6 @@ mod snapshots;
 mod native {
     #[pymodule_export]
     use crate::{
-        arrow::RecordBatch,
         call::{Bell, Call},
         core::{Core, Table},
         fork::{after_fork_in_child, after_fork_in_parent, before_fork},

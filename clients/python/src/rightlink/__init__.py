@@ -29,14 +29,12 @@ from ._errors import (
 from ._feed import Feed, KeyRange, Update
 from ._key import Key
 from ._parcels import Whereabouts
-from ._records import Entry
-from ._scans import AsyncScan, Scan
+from ._records import Entry, Scan
 from ._selection import Selection
 from ._snapshots import Snapshot
 
 __all__ = [
     "AsyncClient",
-    "AsyncScan",
     "Client",
     "ConditionFailed",
     "Denied",

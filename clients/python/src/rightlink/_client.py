@@ -7,7 +7,6 @@ from typing import TypeVar
 from . import _atomic, _feed, _parcels, _records, _selection, _snapshots, _tables
 from ._handle import Handle
 from ._native import Call
-from ._scans import awaited_scan
 from ._waiting import Waiter, awaited, blocking
 
 T = TypeVar("T")
@@ -87,9 +86,9 @@ class AsyncClient(Handle):
     keep_snapshot = _snapshots.keep_snapshot
     release_snapshot = _snapshots.release_snapshot
     at = _snapshots.at
-    scan = awaited_scan(_records.scan)
+    scan = awaited(_records.scan)
     changes = awaited(_feed.changes)
-    export = awaited_scan(_selection.export)
+    export = awaited(_selection.export)
 
     async def close(self) -> None:
         """Ends other tasks' calls too. A write that was sent and not yet answered raises `OutcomeUnknown`."""

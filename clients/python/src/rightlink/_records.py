@@ -9,7 +9,7 @@ from ._arguments import unsigned
 from ._errors import ConditionFailed, Error, Incomplete, Invalid
 from ._handle import Handle
 from ._key import Key
-from ._scans import Scan
+from ._native import Items
 
 AnyKey = TypeVar("AnyKey", bound=bytes)
 
@@ -19,6 +19,10 @@ class Entry(NamedTuple):
 
     value: bytes
     revision: int
+
+
+class Scan(Items[tuple[Key, bytes]]):
+    """Keys and their values. After an error or a signal it has skipped nothing, and iterating again tries from the same place."""
 
 
 async def get(client: Handle, key: bytes) -> bytes | None:

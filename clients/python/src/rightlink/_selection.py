@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._handle import Handle
 from ._key import EPOCH, MICROSECOND, bound_micros_of
-from ._scans import Scan
+from ._records import Scan
 
 if TYPE_CHECKING:
     from ._native import _Selected

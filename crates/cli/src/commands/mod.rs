@@ -93,8 +93,7 @@ pub enum Command {
     /// range stops there and says where to resume. It never skips.
     #[command(
         after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20\n\n\
-            One day of every depot:\n  rightlink scan --since 2027-01-02 --until 2027-01-03 --csv\n\n\
-            The same from a backup, as Parquet:\n  rightlink scan --backup DIR --since 2027-01-02 --until 2027-01-03 --parquet > day.parquet"
+            One day of every depot:\n  rightlink scan --since 2027-01-02 --until 2027-01-03 --csv"
     )]
     Scan(scan::Args),
     /// Print the number of records, in all or by depot and hour
