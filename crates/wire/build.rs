@@ -16,7 +16,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .boxed(".rightlink.v1.Request.op.snapshots")
         .boxed(".rightlink.v1.Request.op.at_snapshot")
         .boxed(".rightlink.v1.Request.op.sweep")
-        .boxed(".rightlink.v1.Request.op.filtered")
         .boxed(".rightlink.v1.Response.outcome.swept")
         .compile_fds(schema)?;
     Ok(())

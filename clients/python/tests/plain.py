@@ -40,9 +40,8 @@ class Plain:
         """A put or a delete gets a deadline, unless it has one."""
         if method in ("Put", "Delete") and "deadline" not in fields:
             fields["deadline"] = self.deadline(fields["key"])
-        unfiltered = method.removeprefix("Filtered")
-        request, response = getattr(pb, f"{method}Request"), getattr(pb, f"{unfiltered}Response")
-        kind: Any = self.channel.unary_stream if unfiltered in ("Scan", "Changes", "Count", "Export") else self.channel.unary_unary
+        request, response = getattr(pb, f"{method}Request"), getattr(pb, f"{method}Response")
+        kind: Any = self.channel.unary_stream if method in ("Scan", "Changes", "Count", "Export") else self.channel.unary_unary
         send = kind(f"/rightlink.store.v1.Store/{method}", request.SerializeToString, response.FromString)
         return send(request(**fields), timeout, self._metadata)
 

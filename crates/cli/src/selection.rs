@@ -1,9 +1,9 @@
 //! The flags by which `scan` and `count` choose their records.
 
-use rightlink_client::{Depots, Filter, Selection};
+use rightlink_client::{Depots, Selection};
 
 use crate::failure::{Exit, Result};
-use crate::notation::{KeyForm, Notation};
+use crate::notation::Notation;
 use crate::time_unit::TimeUnit;
 
 #[derive(clap::Args)]
@@ -23,34 +23,13 @@ pub struct Flags {
     /// The first time to leave out at each depot
     #[arg(long, value_name = "TIME")]
     until: Option<String>,
-    /// Only records that pass these tests, such as 'parcel ^= 1Z and .belt >= 4 and .state = "in"'. It may be repeated
-    ///
-    /// A test compares the parcel, or a top-level field of a JSON value, by one of = != < <= > >= or by ^= for "begins with".
-    /// A record that lacks the field fails the test.
-    #[arg(long, value_name = "TESTS", value_parser = tests)]
-    filter: Vec<String>,
     #[command(flatten)]
     unit: TimeUnit,
 }
 
-/// Each is checked alone, so that no string can run on from one into the next.
-fn tests(text: &str) -> std::result::Result<String, String> {
-    text.parse::<Filter>()?.has_tests().then(|| text.into()).ok_or("the filter is empty".into())
-}
-
 impl Flags {
-    pub fn filter(&self, notation: Notation) -> Result<Filter> {
-        match self.filter.join(" and ").parse::<Filter>() {
-            Ok(filter) if filter.tests_parcel() && notation.form == KeyForm::Bytes => {
-                Err(Filter::NO_PARCELS.into())
-            }
-            parsed => parsed,
-        }
-        .map_err(|problem| Exit::BadInput.because(problem))
-    }
-
     pub fn read(self, notation: Notation) -> Result<Selection> {
-        let Flags { from, to, depots, since, until, unit, .. } = self;
+        let Flags { from, to, depots, since, until, unit } = self;
         let (from, to) = notation.range(from.as_deref(), to.as_deref(), unit)?;
         if depots.is_some() || since.is_some() || until.is_some() {
             notation.require_times("a selection by depot or time")?;

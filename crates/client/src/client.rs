@@ -18,7 +18,7 @@ use crate::driver::{Answer, Call, Caller, Driver};
 use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
 use crate::{
-    AdminConnection, Binding, ClusterAddress, Error, Filter, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
+    AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
 };
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
@@ -272,19 +272,18 @@ impl Client {
 
     /// One page, which may be short or empty and still have a cursor. [`Client::scan`] follows the cursors.
     pub async fn scan_page(&self, scan: Scan) -> Result<Page, Error> {
-        Ok(self.scan_page_presenting(scan, &Filter::default(), Seen::default()).await?.0)
+        Ok(self.scan_page_presenting(scan, Seen::default()).await?.0)
     }
 
     pub(crate) async fn scan_page_presenting(
         &self,
         scan: Scan,
-        filter: &Filter,
         seen: Seen,
     ) -> Result<(Page, Option<Receipt>), Error> {
         if scan.is_empty() {
             return Ok(Default::default());
         }
-        match self.call_presenting(filter.apply_to(scan), seen).await? {
+        match self.call_presenting(Op::Scan(scan), seen).await? {
             Answer { outcome: Outcome::Page(page), receipt, .. } => Ok((page, receipt)),
             _ => Err(mismatch(false)),
         }

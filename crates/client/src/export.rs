@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::client::mismatch;
 use crate::selection::{Piece, SideBySide};
-use crate::{Client, Error, Filter, ScanError, Selection};
+use crate::{Client, Error, ScanError, Selection};
 
 const PIECE_BYTES: u32 = 512 << 10;
 /// Cuts are only hints, so a piece that proves larger than this is read in several turns.
@@ -46,12 +46,6 @@ impl Client {
 }
 
 impl Export {
-    /// Has the machines send only the records that pass the filter. Call it before the first page.
-    pub fn filtered(mut self, filter: Filter) -> Export {
-        self.pieces.filter(filter, PIECE_BYTES);
-        self
-    }
-
     /// Presents these receipts for every page, as [`Client::pass_on`] does.
     pub fn presenting(mut self, seen: Seen) -> Export {
         self.pieces.seen = seen;
@@ -84,14 +78,14 @@ impl Export {
     }
 }
 
-async fn read_piece(Piece { client, keys, seen, filter, has_stray_text, pages }: Piece) -> Reading {
+async fn read_piece(Piece { client, keys, seen, has_stray_text, pages }: Piece) -> Reading {
     if !pages.is_empty() {
         return join(pages, keys);
     }
     let (began, mut bytes) = (Instant::now(), 0);
     let mut piece = Reading { pages: VecDeque::new(), rest: Some(keys), error: None, took: Duration::ZERO };
     while let Some(keys) = piece.rest.as_ref().filter(|_| bytes < MAX_HELD_BYTES && piece.error.is_none()) {
-        match client.scan_page_presenting(Scan::of(keys), &filter, seen.clone()).await {
+        match client.scan_page_presenting(Scan::of(keys), seen.clone()).await {
             Ok((page, _)) => {
                 piece.rest = page.cursor.and_then(|cursor| keys.intersect(&Fences::new(&cursor, None)));
                 bytes += page.rows.packed_len();

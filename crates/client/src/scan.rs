@@ -5,7 +5,7 @@ use futures_util::Stream;
 use rightlink_tree::Rows;
 use rightlink_wire::{Receipt, Scan, Seen};
 
-use crate::{Client, Error, Filter, ScanKey};
+use crate::{Client, Error, ScanKey};
 
 /// The keys `[from, to)`. The default is everything, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -52,7 +52,6 @@ pub struct ScanError {
 pub struct Pages {
     client: Client,
     rest: Option<ScanRange>,
-    filter: Filter,
     seen: Seen,
     receipt: Option<Receipt>,
     bytes_left: Option<u64>,
@@ -60,19 +59,7 @@ pub struct Pages {
 
 impl Pages {
     pub(crate) fn new(client: Client, range: ScanRange) -> Pages {
-        Pages {
-            client,
-            rest: Some(range),
-            filter: Filter::default(),
-            seen: Seen::default(),
-            receipt: None,
-            bytes_left: None,
-        }
-    }
-
-    /// Has the machines send only the records that pass the filter. A limit counts those.
-    pub fn filtered(self, filter: Filter) -> Pages {
-        Pages { filter, ..self }
+        Pages { client, rest: Some(range), seen: Seen::default(), receipt: None, bytes_left: None }
     }
 
     /// Presents these receipts for every page, as [`Client::pass_on`] does.
@@ -115,7 +102,7 @@ impl Pages {
             max_rows,
             max_bytes: self.bytes_left.map_or(0, |bytes| bytes.min(Scan::MAX_BYTES.into()) as u32),
         };
-        let page = self.client.scan_page_presenting(scan.clone(), &self.filter, self.seen.clone()).await;
+        let page = self.client.scan_page_presenting(scan.clone(), self.seen.clone()).await;
         let (page, receipt) = page.map_err(|error| ScanError { error, rest: Box::new(rest.clone()) })?;
         let limit = rest.limit.map(|limit| limit.saturating_sub(page.rows.len() as u64));
         self.rest = page.cursor.map(|cursor| {

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 
 use crate::client::mismatch;
 use crate::read_ahead::Ahead;
-use crate::{Client, Error, Filter, ScanError, ScanKey, ScanRange};
+use crate::{Client, Error, ScanError, ScanKey, ScanRange};
 
 /// In a longer run of depots, those that have records are looked for. In a shorter one, each is simply read.
 const MOST_DEPOTS_UNSOUGHT: u32 = 1024;
@@ -39,15 +39,6 @@ impl Selection {
     /// The keys `[from, to)`.
     pub fn between(from: &[u8], to: Option<&[u8]>) -> Selection {
         Selection { keys: Fences::new(from, to), ..Selection::default() }
-    }
-
-    /// Narrows it to a list of depots such as `3,17,40-49`, if one is given. An empty list selects nothing.
-    pub fn of_depots(self, list: Option<&str>) -> Result<Selection, Error> {
-        match list {
-            None => Ok(self),
-            Some("") => Ok(Selection { keys: Fences::new(&[], Some(&[])), depots: "0".parse().ok(), ..self }),
-            Some(list) => Ok(Selection { depots: Some(list.parse().map_err(Error::invalid)?), ..self }),
-        }
     }
 
     /// Returns ranges that hold the selection, in order. Reading it takes the right to scan these.
@@ -85,7 +76,6 @@ pub(crate) struct Piece {
     pub client: Client,
     pub keys: Fences,
     pub seen: Seen,
-    pub filter: Filter,
     /// Text may lie among the scans here, and is not selected.
     pub has_stray_text: bool,
     /// If there are any, these pages have been read ahead, and cover the keys.
@@ -97,7 +87,6 @@ pub(crate) struct SideBySide<T> {
     client: Client,
     selection: Selection,
     pub seen: Seen,
-    filter: Filter,
     piece_bytes: u32,
     /// Returns the first request of a piece.
     read: Box<dyn Fn(&Fences) -> Op + Send + Sync>,
@@ -128,7 +117,6 @@ impl<T: Send + 'static> SideBySide<T> {
             client: client.clone(),
             selection,
             seen,
-            filter: Filter::default(),
             piece_bytes,
             read: Box::new(read),
             ahead_bytes: AHEAD_BYTES,
@@ -140,12 +128,6 @@ impl<T: Send + 'static> SideBySide<T> {
             tasks,
             failure,
         }
-    }
-
-    /// Has the pieces, of about so many bytes before the filter, read as filtered scans.
-    pub fn filter(&mut self, filter: Filter, piece_bytes: u32) {
-        (self.filter, self.piece_bytes) = (filter.clone(), piece_bytes);
-        self.read = Box::new(move |keys| filter.apply_to(Scan::of(keys)));
     }
 
     /// Returns the next piece with the result of `read` for it, and keeps up to `width` under way.
@@ -185,14 +167,7 @@ impl<T: Send + 'static> SideBySide<T> {
     fn piece(&self, keys: &Fences) -> Piece {
         let has_stray_text = self.start_of_stray_text(keys).is_some_and(|start| start[..] <= keys.low[..]);
         let (client, seen) = (self.client.clone(), self.seen.clone());
-        Piece {
-            client,
-            keys: keys.clone(),
-            seen,
-            filter: self.filter.clone(),
-            has_stray_text,
-            pages: Vec::new(),
-        }
+        Piece { client, keys: keys.clone(), seen, has_stray_text, pages: Vec::new() }
     }
 
     /// Returns the bound from which a selection by time may meet text in the depot of these keys. No piece crosses it.
@@ -265,8 +240,7 @@ impl<T: Send + 'static> SideBySide<T> {
         if last - depot > MOST_DEPOTS_UNSOUGHT && self.selection.times_at(depot).intersect(&range).is_some() {
             let sought = rest_from(&self.selection.times_at(depot).low).expect("the range has later depots");
             let scan = Scan { max_rows: 1, ..Scan::of(&sought) };
-            let (page, _) =
-                self.client.scan_page_presenting(scan, &Filter::default(), self.seen.clone()).await?;
+            let (page, _) = self.client.scan_page_presenting(scan, self.seen.clone()).await?;
             let next_key = page.rows.iter().next().map(|(key, _)| key).or(page.cursor.as_deref());
             let Some(next_key) = next_key else {
                 self.ranges.pop_front();

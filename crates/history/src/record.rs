@@ -177,13 +177,7 @@ impl History {
             },
             (Op::Snapshots(_) | Op::AtSnapshot(_), None) => return,
             (
-                Op::Locate { .. }
-                | Op::Changes(_)
-                | Op::Summary(_)
-                | Op::Filtered(_)
-                | Op::Sweep(_)
-                | Op::Admin(_)
-                | Op::Ping,
+                Op::Locate { .. } | Op::Changes(_) | Op::Summary(_) | Op::Sweep(_) | Op::Admin(_) | Op::Ping,
                 _,
             )
             | (Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Where(_), None) => return,

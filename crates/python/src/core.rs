@@ -9,8 +9,8 @@ use futures_util::TryStreamExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rightlink_client::{
-    AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Filter,
-    Grouping, Revision, ScanRange, Selection,
+    AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Grouping,
+    Revision, ScanRange, Selection,
 };
 
 use crate::call::{Call, Output};
@@ -19,7 +19,7 @@ use crate::feed::Changes;
 use crate::fork::Own;
 use crate::items::Source;
 use crate::running::{Running, Settings, closed};
-use crate::snapshots::{self, Keys};
+use crate::snapshots::{self, ConsistentExport, Keys};
 
 /// What both Python clients hold.
 #[pyclass(frozen, module = "rightlink._native")]
@@ -47,21 +47,16 @@ enum State {
 struct Selected(Option<Data>, Option<Data>, Option<String>, Option<u64>, Option<u64>);
 
 impl Selected {
-    fn into_selection(self) -> PyResult<Selection> {
+    /// Returns `None` if it has no depots.
+    fn into_selection(self) -> PyResult<Option<Selection>> {
         let Selected(start, end, depots, since, until) = self;
+        if depots.as_deref() == Some("") {
+            return Ok(None);
+        }
+        let depots = depots.map(|depots| depots.parse().map_err(Into::into)).transpose();
+        let depots = depots.map_err(|reason| raise(Error::Invalid { reason }))?;
         let keys = Selection::between(&start.unwrap_or_default().0, end.as_ref().map(|end| &end.0[..]));
-        Selection { since, until, ..keys }.of_depots(depots.as_deref()).map_err(raise)
-    }
-}
-
-/// The text of a filter, and whether only keys are wanted.
-#[derive(FromPyObject)]
-struct Filtering(Option<String>, bool);
-
-impl Filtering {
-    fn into_filter(self) -> PyResult<Filter> {
-        let filter = self.0.unwrap_or_default().parse::<Filter>();
-        Ok(filter.map_err(|problem| raise(Error::Invalid { reason: problem.into() }))?.with_only_keys(self.1))
+        Ok(Some(Selection { depots, since, until, ..keys }))
     }
 }
 
@@ -260,20 +255,26 @@ impl Core {
     }
 
     /// Returns the depot, the hour and the count of each bucket.
-    fn count(&self, selected: Selected, filter: Filtering, by: &str, is_consistent: bool) -> PyResult<Call> {
+    fn count(&self, selected: Selected, by: &str, is_consistent: bool) -> PyResult<Call> {
         let grouping = match by {
             "total" => Grouping::Total,
             "depot" => Grouping::Depot,
             "hour" => Grouping::Hour,
             _ => return Err(PyValueError::new_err(format!("records cannot be counted by {by}"))),
         };
-        let (selection, filter) = (selected.into_selection()?, filter.into_filter()?);
+        let selection = selected.into_selection()?;
         self.read(async move |on| {
-            let counts = on.client.count_as(selection, filter, grouping, is_consistent).await;
-            Ok(counts?
-                .into_iter()
-                .map(|(bucket, records)| (bucket.depot, bucket.hour, records))
-                .collect::<Vec<_>>())
+            let Some(selection) = selection else { return Ok(Vec::new()) };
+            let client = if is_consistent {
+                on.client.at_own_snapshot_of(&selection).await?
+            } else {
+                on.client.clone()
+            };
+            let counts = client.count_by(selection, grouping).await;
+            if is_consistent {
+                client.release_own_snapshot().await;
+            }
+            Ok(counts?.into_iter().map(|(bucket, records)| (bucket.depot, bucket.hour, records)).collect())
         })
     }
 
@@ -283,16 +284,20 @@ impl Core {
         end: Option<Data>,
         reverse: bool,
         limit: Option<u64>,
-        filter: Filtering,
     ) -> PyResult<Source> {
         let range = ScanRange { from: start.unwrap_or_default().0, to: end.map(|end| end.0), reverse, limit };
-        let (filter, on) = (filter.into_filter()?, self.running()?);
-        Ok(Source::new(on.clone(), on.client.scan(range).filtered(filter)))
+        self.running().map(|on| Source::new(on.clone(), Some(on.client.scan(range))))
     }
 
-    fn export(&self, selected: Selected, filter: Filtering, is_consistent: bool) -> PyResult<Source> {
+    fn export(&self, selected: Selected, is_consistent: bool) -> PyResult<Source> {
         let (selection, on) = (selected.into_selection()?, self.running()?);
-        Ok(Source::new(on.clone(), on.client.export_as(selection, filter.into_filter()?, is_consistent)))
+        Ok(match is_consistent {
+            true => Source::new(
+                on.clone(),
+                selection.map(|selection| ConsistentExport::new(&on.client, selection)),
+            ),
+            false => Source::new(on.clone(), selection.map(|selection| on.client.export(selection))),
+        })
     }
 
     fn find_table(&self, name: String) -> PyResult<Call> {
@@ -330,11 +335,11 @@ impl Core {
         from_now: bool,
     ) -> PyResult<Source> {
         let ranges = match selected.into_selection()? {
-            Selection { keys, depots: None, .. } => vec![keys],
-            selection => selection.ranges(),
+            Some(Selection { keys, depots: None, .. }) => vec![keys],
+            selection => selection.map(|selection| selection.ranges()).unwrap_or_default(),
         };
         let changes = |on| Changes::new(on, ranges, cursor.map(|cursor| cursor.0), follow, from_now);
-        self.running().map(|on| Source::new(on.clone(), changes(on)))
+        self.running().map(|on| Source::new(on.clone(), Some(changes(on))))
     }
 }
 

@@ -9,7 +9,7 @@ use futures_util::future::{BoxFuture, FutureExt};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use rightlink_client::{Error, LazyExport, Pages, Rows};
+use rightlink_client::{Error, Export, Pages, Rows};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::call::Call;
@@ -41,9 +41,10 @@ impl Paged for Pages {
     }
 }
 
-impl Paged for LazyExport {
+impl Paged for Export {
     fn fetch(&mut self) -> Fetching<'_> {
-        async { Ok(self.next_page().await?.map(|rows| Box::new(rows) as _)) }.boxed()
+        async { Ok(self.next_page().await.map_err(|stopped| stopped.error)?.map(|rows| Box::new(rows) as _)) }
+            .boxed()
     }
 }
 
@@ -58,8 +59,9 @@ struct Place {
 }
 
 impl Source {
-    pub fn new(running: Arc<Running>, pages: impl Paged + 'static) -> Source {
-        let place = Place { rest: Some(Box::new(pages)), page: None };
+    /// Without `pages` it is empty.
+    pub fn new(running: Arc<Running>, pages: Option<impl Paged + 'static>) -> Source {
+        let place = Place { rest: pages.map(|pages| Box::new(pages) as _), page: None };
         Source(Own::new((Arc::new(Mutex::new(place)), running)))
     }
 

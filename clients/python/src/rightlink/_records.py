@@ -42,23 +42,13 @@ async def get_many(client: Handle, keys: Iterable[bytes]) -> list[bytes | None]:
 
 
 def scan(
-    client: Handle,
-    start: bytes = b"",
-    end: bytes | None = None,
-    *,
-    reverse: bool = False,
-    limit: int | None = None,
-    filter: str | None = None,
-    keys_only: bool = False,
+    client: Handle, start: bytes = b"", end: bytes | None = None, *, reverse: bool = False, limit: int | None = None
 ) -> Scan:
     """The keys from `start` up to but not including `end`, in order, with their values.
 
     Each comes at most once, and none is missed that was acknowledged before the scan began. It is no snapshot.
-    With a `filter`, such as `parcel ^= 1Z and .belt >= 4`, the machines send only the records that pass it. Put text that you
-    have not written yourself into it with `json.dumps`. With `keys_only`, every value is empty.
     """
-    most = None if limit is None else unsigned("a limit", limit)
-    return Scan(client._core.scan(start, end, reverse, most, (filter, keys_only)))
+    return Scan(client._core.scan(start, end, reverse, None if limit is None else unsigned("a limit", limit)))
 
 
 async def put(client: Handle, key: bytes, value: bytes, *, if_absent: bool = False, if_revision: int | None = None) -> int:

@@ -67,36 +67,30 @@ def selected(selection: Selection | None) -> _Selected:
     return selection.start, selection.end, depots, since, until
 
 
-def export(
-    client: Handle, selection: Selection | None = None, *, consistent: bool = False, filter: str | None = None, keys_only: bool = False
-) -> Scan:
+def export(client: Handle, selection: Selection | None = None, *, consistent: bool = False) -> Scan:
     """Returns the selected keys in order, with their values, as `scan` does. Several ranges are read at once.
 
     With `consistent`, they are all as of one moment.
     """
-    return Scan(client._core.export(selected(selection), (filter, keys_only), consistent))
+    return Scan(client._core.export(selected(selection), consistent))
 
 
-async def count(client: Handle, selection: Selection | None = None, *, consistent: bool = False, filter: str | None = None) -> int:
-    """Returns how many records an export would find. The machines count them, and send no values.
+async def count(client: Handle, selection: Selection | None = None, *, consistent: bool = False) -> int:
+    """Returns how many records an export would find. The machines count them, and send no rows.
 
     With `consistent`, they are all counted as of one moment.
     """
-    counts = await client._finish(client._core.count(selected(selection), (filter, False), "total", consistent))
-    return sum(records for _, _, records in counts)
+    return sum(records for _, _, records in await client._finish(client._core.count(selected(selection), "total", consistent)))
 
 
-async def count_by_depot(
-    client: Handle, selection: Selection | None = None, *, consistent: bool = False, filter: str | None = None
-) -> dict[int | None, int]:
+async def count_by_depot(client: Handle, selection: Selection | None = None, *, consistent: bool = False) -> dict[int | None, int]:
     """Counts each depot that has records. Keys that are no parcel scan's are counted under `None`."""
-    counts = await client._finish(client._core.count(selected(selection), (filter, False), "depot", consistent))
-    return {depot: records for depot, _, records in counts}
+    return {depot: records for depot, _, records in await client._finish(client._core.count(selected(selection), "depot", consistent))}
 
 
-async def count_by_hour(
-    client: Handle, selection: Selection | None = None, *, consistent: bool = False, filter: str | None = None
-) -> dict[tuple[int, datetime] | None, int]:
+async def count_by_hour(client: Handle, selection: Selection | None = None, *, consistent: bool = False) -> dict[tuple[int, datetime] | None, int]:
     """Counts each depot in each hour, which is named by its beginning, by the times in the keys."""
-    counts = await client._finish(client._core.count(selected(selection), (filter, False), "hour", consistent))
-    return {None if depot is None or hour is None else (depot, EPOCH + hour * MICROSECOND): records for depot, hour, records in counts}
+    return {
+        None if depot is None or hour is None else (depot, EPOCH + hour * MICROSECOND): records
+        for depot, hour, records in await client._finish(client._core.count(selected(selection), "hour", consistent))
+    }

@@ -41,14 +41,14 @@ pub async fn run(target: &Target, Args { selection, by, json, csv, at, table, no
     let notation = table.enter(target, notation).await?;
     by.map_or(Ok(()), |_| notation.require_times("--by"))?;
     let [depot, _] = notation.form.field_names();
-    let (filter, selection) = (selection.filter(notation)?, selection.read(notation)?);
+    let selection = selection.read(notation)?;
     let (grouping, names): (_, &[&str]) = match by {
         None => (Grouping::Total, &[]),
         Some(By::Depot) => (Grouping::Depot, &[depot]),
         Some(By::Hour) => (Grouping::Hour, &[depot, "hour"]),
     };
     let count = async |client: &Client, selection| {
-        let counts = client.counter(selection, grouping).filtered(filter).finish().await;
+        let counts = client.count_by(selection, grouping).await;
         counts.map_err(|error| Failure::from(error).and("No count is given, since it would be too low."))
     };
     let mut counts = at.read(target, selection, count).await?;

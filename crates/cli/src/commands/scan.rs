@@ -41,16 +41,16 @@ pub struct Layout {
 
 pub async fn run(target: &Target, Args { selection, limit, reverse, at, table, mut layout }: Args) -> Result {
     layout.notation = table.enter(target, layout.notation).await?;
-    let (filter, selection) = (selection.filter(layout.notation)?, selection.read(layout.notation)?);
+    let selection = selection.read(layout.notation)?;
     let is_one_range = selection.depots.is_none() && selection.since.is_none() && selection.until.is_none();
     let scan = async |client: &Client, selection: Selection| {
         // Reading ahead would be wasted on a few rows.
         if reverse || (limit.is_some() && is_one_range) {
             let (from, to) = (selection.keys.low.into(), selection.keys.high.key().cloned().map(Into::into));
-            let mut pages = client.scan(ScanRange { from, to, reverse, limit }).filtered(filter);
+            let mut pages = client.scan(ScanRange { from, to, reverse, limit });
             print(async || pages.next_page().await, limit, layout, !at.is_own()).await
         } else {
-            let mut export = client.export(selection).filtered(filter);
+            let mut export = client.export(selection);
             print(async || export.next_page().await, limit, layout, !at.is_own()).await
         }
     };

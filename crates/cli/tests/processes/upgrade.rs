@@ -45,9 +45,9 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
 
     let (client, first) = (cluster.client().await, cluster.local.address(0));
     let ask = async |request| client.admin(&first, AdminRequest::Upgrade(request)).await;
-    let refusal = ask(UpgradeRequest::Activate(Format::V10)).await.unwrap_err();
+    let refusal = ask(UpgradeRequest::Activate(Format::NEWEST)).await.unwrap_err();
     assert!(refusal.reason().contains("has not sealed"), "{refusal}");
-    ask(UpgradeRequest::Seal(Format::V10)).await.unwrap();
+    ask(UpgradeRequest::Seal(Format::NEWEST)).await.unwrap();
     assert_eq!(formats_on_disk(&cluster)[0], 11);
     until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [11; 4]).await;
     assert_outlasts_a_crash(&cluster, 9, false);
@@ -57,7 +57,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     cluster.run("upgrade finalize --yes").succeeds();
     assert_eq!(cluster.run("upgrade status --json").json()["finalized"], true);
     assert!(cluster.run("upgrade finalize").stderr.contains("in format 11 already"));
-    assert_outlasts_a_crash(&cluster, 10, false);
+    assert_outlasts_a_crash(&cluster, 11, false);
     let put = format!("put --hex {old} 00 --if-revision {}", revision.as_str().unwrap());
     cluster.run(&put).succeeds();
     cluster.run(&put).fails(1, "condition failed");

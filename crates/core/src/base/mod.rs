@@ -9,7 +9,6 @@ pub mod dated;
 pub mod deadline;
 pub mod depots;
 pub mod extension;
-pub mod filter;
 pub mod format;
 pub mod gaps;
 pub mod identity;

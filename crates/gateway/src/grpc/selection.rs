@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
-use rightlink_client::{Client, Depots, Filter, Grouping, ScanError, Selection};
+use rightlink_client::{Client, Depots, Grouping, ScanError, Selection};
 use rightlink_tree::{Fences, Key};
 use rightlink_wire::{Op, Scan};
 use tonic::Status;
@@ -16,29 +16,21 @@ use super::{receipts, scan, snapshots};
 const EXPORT_BYTES: usize = 4 << 20;
 /// What the pieces of a count hold at most.
 const COUNT_BYTES: usize = 2 << 20;
-/// With a filter, each of them also holds a page of keys.
-const FILTERED_COUNT_BYTES: usize = 10 << 20;
 /// The ranges of so many entries in a list of depots take under 1 MiB.
 const MAX_DEPOT_RUNS: usize = 10_000;
 
 pub type Responses<T> = BoxStream<'static, Result<T, Status>>;
 
-pub async fn count(
-    caller: &Caller,
-    request: CountRequest,
-    filter: Filter,
-) -> Result<Responses<CountResponse>, Failure> {
+pub async fn count(caller: &Caller, request: CountRequest) -> Result<Responses<CountResponse>, Failure> {
     let grouping = match By::try_from(request.by) {
         Ok(By::Total) => Grouping::Total,
         Ok(By::Depot) => Grouping::Depot,
         Ok(By::Hour) => Grouping::Hour,
         Err(_) => return Err(Failure::invalid(format!("{} is no value of `by`", request.by))),
     };
-    let bytes = if filter.has_tests() { FILTERED_COUNT_BYTES } else { COUNT_BYTES };
-    let (client, selection) = admit(caller, request.selection, request.consistent, bytes).await?;
+    let (client, selection) = admit(caller, request.selection, request.consistent, COUNT_BYTES).await?;
     let (client, log) = client.noting_receipts();
-    let counter =
-        client.counter(selection, grouping).filtered(filter).presenting(receipts::decode(&request.receipts)?);
+    let counter = client.counter(selection, grouping).presenting(receipts::decode(&request.receipts)?);
     let responses = stream::try_unfold(Some((counter, log)), |counter| async move {
         let Some((mut counter, log)) = counter else { return Ok(None) };
         let (counts, end) = counter.next_part().await.map_err(stopped)?.unzip();
@@ -53,14 +45,10 @@ pub async fn count(
     Ok(responses.boxed())
 }
 
-pub async fn export(
-    caller: &Caller,
-    request: ExportRequest,
-    filter: Filter,
-) -> Result<Responses<ExportResponse>, Failure> {
+pub async fn export(caller: &Caller, request: ExportRequest) -> Result<Responses<ExportResponse>, Failure> {
     let (client, selection) = admit(caller, request.selection, request.consistent, EXPORT_BYTES).await?;
     let (client, log) = client.noting_receipts();
-    let export = client.export(selection).filtered(filter).holding_at_most(EXPORT_BYTES);
+    let export = client.export(selection).holding_at_most(EXPORT_BYTES);
     let export = export.presenting(receipts::decode(&request.receipts)?);
     let responses = stream::try_unfold(Some((export, log)), |export| async move {
         let Some((mut export, log)) = export else { return Ok(None) };

@@ -1,7 +1,7 @@
 //! The methods of `Store`.
 
 use futures_util::stream::{self, StreamExt};
-use rightlink_client::{AtomicOutcome, Filter};
+use rightlink_client::AtomicOutcome;
 use rightlink_wire::{Op, Reading};
 use tonic::{Request, Response, Status};
 
@@ -19,8 +19,6 @@ impl store_server::Store for Service {
     type ScanStream = scan::Responses;
     type ChangesStream = changes::Responses;
     type CountStream = selection::Responses<CountResponse>;
-    type FilteredCountStream = Self::CountStream;
-    type FilteredExportStream = Self::ExportStream;
     type ExportStream = selection::Responses<ExportResponse>;
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
@@ -84,37 +82,15 @@ impl store_server::Store for Service {
     }
 
     async fn count(&self, request: Request<CountRequest>) -> Reply<Self::CountStream> {
-        self.filtered_count(
-            request.map(|count| FilteredCountRequest { count: Some(count), ..Default::default() }),
-        )
-        .await
+        let (caller, request) = Caller::of(request).await?;
+        let opening = caller.wants_opening.then(|| CountResponse { is_opening: true, ..Default::default() });
+        Ok(Response::new(opened(selection::count(&caller, request).await?, opening)))
     }
 
     async fn export(&self, request: Request<ExportRequest>) -> Reply<Self::ExportStream> {
-        self.filtered_export(
-            request.map(|export| FilteredExportRequest { export: Some(export), ..Default::default() }),
-        )
-        .await
-    }
-
-    async fn filtered_count(&self, request: Request<FilteredCountRequest>) -> Reply<Self::CountStream> {
-        let (caller, FilteredCountRequest { count, filter }) = Caller::of(request).await?;
-        let filter = filter.parse().map_err(Failure::invalid)?;
-        let opening = caller.wants_opening.then(|| CountResponse { is_opening: true, ..Default::default() });
-        Ok(Response::new(opened(
-            selection::count(&caller, count.unwrap_or_default(), filter).await?,
-            opening,
-        )))
-    }
-
-    async fn filtered_export(&self, request: Request<FilteredExportRequest>) -> Reply<Self::ExportStream> {
-        let (caller, FilteredExportRequest { export, filter, keys_only }) = Caller::of(request).await?;
-        let filter = filter.parse::<Filter>().map_err(Failure::invalid)?.with_only_keys(keys_only);
+        let (caller, request) = Caller::of(request).await?;
         let opening = caller.wants_opening.then(|| ExportResponse { is_opening: true, ..Default::default() });
-        Ok(Response::new(opened(
-            selection::export(&caller, export.unwrap_or_default(), filter).await?,
-            opening,
-        )))
+        Ok(Response::new(opened(selection::export(&caller, request).await?, opening)))
     }
 
     async fn r#where(&self, request: Request<WhereRequest>) -> Reply<WhereResponse> {

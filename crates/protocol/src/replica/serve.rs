@@ -14,7 +14,7 @@ use crate::ops::records::at_snapshot::View;
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::removals;
 use crate::ops::records::tail::Tail;
-use crate::ops::records::{at_snapshot, changes, filtered, summary, sweep};
+use crate::ops::records::{at_snapshot, changes, summary, sweep};
 use crate::state::GroupState;
 
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
@@ -54,24 +54,7 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 
 #[inline]
 fn read_for_client(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
-    let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(&**read), &read.op) } else { (None, op) };
-    match op {
-        Op::Filtered(request) => {
-            filtered::read(request, |scan| read_visible(scan, snapshot, patient, state, env))
-        }
-        _ => read_visible(op, snapshot, patient, state, env),
-    }
-}
-
-/// Reads all but the entries of the parcel index.
-#[inline]
-fn read_visible(
-    op: &Op,
-    snapshot: Option<&AtSnapshot>,
-    patient: bool,
-    state: &mut GroupState,
-    env: &mut Env,
-) -> Result<Outcome, Miss> {
+    let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(read), &read.op) } else { (None, op) };
     let read_op = |op: &Op, patient, state: &mut GroupState, env: &mut Env| match snapshot {
         None => read_op(op, patient, state, env),
         Some(read) => at_snapshot::read(read, op, patient, state, env),
@@ -100,7 +83,7 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
             Ok(Outcome::Located { path: Vec::new() })
         }
         Op::Locate { .. } => Err(Miss::Elsewhere),
-        // These are served by `changes`, `filtered` or `at_snapshot`, by the log, or by the machine that takes them.
+        // These are served by `changes` or `at_snapshot`, by the log, or by the machine that takes them.
         Op::Changes(_)
         | Op::Write { .. }
         | Op::Admin(_)
@@ -108,7 +91,6 @@ fn read_op(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Res
         | Op::Where(_)
         | Op::Snapshots(_)
         | Op::Sweep(_)
-        | Op::Filtered(_)
         | Op::AtSnapshot(_) => Err(Miss::Elsewhere),
     }
 }

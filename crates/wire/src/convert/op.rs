@@ -8,21 +8,14 @@ use crate::proto::request::Op as ProtoOp;
 use crate::proto::response::Outcome as ProtoOutcome;
 use crate::proto::write_if::Condition as ProtoCondition;
 use crate::{
-    Condition, Conditional, Fill, Filtered, Op, Outcome, Page, Revision, Scan, WireError, Write, WriteId,
-    proto,
+    Condition, Conditional, Fill, Op, Outcome, Page, Revision, Scan, WireError, Write, WriteId, proto,
 };
 
 pub(super) fn op_to_proto(op: Op) -> ProtoOp {
     match op {
         Op::Get { key } | Op::Lookup { key } => ProtoOp::Get(key),
-        Op::Scan(scan) => ProtoOp::Scan(scan_to_proto(scan)),
-        Op::Filtered(read) => {
-            let Filtered { scan, tests, wants_only_keys } = *read;
-            ProtoOp::Filtered(Box::new(proto::Filtered {
-                scan: Some(scan_to_proto(scan)),
-                tests,
-                wants_only_keys,
-            }))
+        Op::Scan(Scan { from, to, reverse, max_rows, max_bytes }) => {
+            ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes })
         }
         Op::Write { write: Write::Put { key, value }, .. } => ProtoOp::Put(proto::Put { key, value }),
         Op::Write { write: Write::Delete { key }, .. } => ProtoOp::Delete(key),
@@ -73,14 +66,8 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
             conditional(key, value, Some(condition))
         }
         ProtoOp::Get(key) => Op::Get { key },
-        ProtoOp::Scan(scan) => Op::Scan(scan_from_proto(scan)),
-        ProtoOp::Filtered(read) => {
-            let proto::Filtered { scan, tests, wants_only_keys } = *read;
-            Op::Filtered(Box::new(Filtered {
-                scan: scan_from_proto(scan.unwrap_or_default()),
-                tests,
-                wants_only_keys,
-            }))
+        ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes }) => {
+            Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
         }
         ProtoOp::Put(proto::Put { key, value }) => Op::Write { id, write: Write::Put { key, value } },
         ProtoOp::Delete(key) => Op::Write { id, write: Write::Delete { key } },
@@ -101,14 +88,6 @@ pub(super) fn op_from_proto(op: ProtoOp, id: Option<WriteId>, wants_revision: bo
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,
     })
-}
-
-fn scan_to_proto(Scan { from, to, reverse, max_rows, max_bytes }: Scan) -> proto::Scan {
-    proto::Scan { from, to, reverse, max_rows, max_bytes }
-}
-
-fn scan_from_proto(proto::Scan { from, to, reverse, max_rows, max_bytes }: proto::Scan) -> Scan {
-    Scan { from, to, reverse, max_rows, max_bytes }
 }
 
 pub(super) fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {

@@ -41,7 +41,6 @@ pub(super) fn read_to_proto(AtSnapshot { snapshot, op, wants_differences }: AtSn
         ProtoOp::Get(key) => Some(Read::Get(key)),
         ProtoOp::Scan(scan) if wants_differences => Some(Read::Differences(scan)),
         ProtoOp::Scan(scan) => Some(Read::Scan(scan)),
-        ProtoOp::Filtered(read) => Some(Read::Filtered(*read)),
         ProtoOp::Summary(summary) => Some(Read::Summary(*summary)),
         ProtoOp::Changes(changes) => Some(Read::Changes(*changes)),
         _ => None,
@@ -56,7 +55,6 @@ pub(super) fn read_from_proto(proto::AtSnapshot { snapshot, read }: proto::AtSna
     let op = match read? {
         Read::Get(key) | Read::Lookup(key) => ProtoOp::Get(key),
         Read::Scan(scan) | Read::Differences(scan) => ProtoOp::Scan(scan),
-        Read::Filtered(read) => ProtoOp::Filtered(Box::new(read)),
         Read::Summary(summary) => ProtoOp::Summary(Box::new(summary)),
         Read::Changes(changes) => ProtoOp::Changes(Box::new(changes)),
     };

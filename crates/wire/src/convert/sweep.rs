@@ -16,7 +16,6 @@ use crate::{Activity, Epoch, GroupCounters, Groups, Outcome, Signed, Sweep, Swep
 pub(super) fn to_proto(Sweep { group, read, watch }: Sweep) -> proto::Sweep {
     let read = match op_to_proto(read) {
         ProtoOp::Scan(scan) => Some(Read::Scan(scan)),
-        ProtoOp::Filtered(read) => Some(Read::Filtered(*read)),
         ProtoOp::Summary(summary) => Some(Read::Summary(*summary)),
         ProtoOp::Changes(changes) => Some(Read::Changes(*changes)),
         ProtoOp::AtSnapshot(read) => Some(Read::AtSnapshot(*read)),
@@ -31,7 +30,6 @@ pub(super) fn to_proto(Sweep { group, read, watch }: Sweep) -> proto::Sweep {
 pub(super) fn from_proto(proto::Sweep { group, read, watch }: proto::Sweep) -> Option<Sweep> {
     let read = match read? {
         Read::Scan(scan) => ProtoOp::Scan(scan),
-        Read::Filtered(read) => ProtoOp::Filtered(Box::new(read)),
         Read::Summary(summary) => ProtoOp::Summary(Box::new(summary)),
         Read::Changes(changes) => ProtoOp::Changes(Box::new(changes)),
         Read::AtSnapshot(read) => ProtoOp::AtSnapshot(Box::new(read)),

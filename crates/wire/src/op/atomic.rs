@@ -203,12 +203,8 @@ impl Atomic {
         *self = Bytes::from(packed).try_into().expect("it has the same steps");
     }
 
-    pub(super) fn check_sizes(&self) -> Result<usize, String> {
-        check_sizes(self.steps().map(|step| (step.key, step.change().and_then(|change| change.value))))
-    }
-
     pub(super) fn validate(&self) -> Result<(), String> {
-        self.check_sizes()?;
+        check_sizes(self.steps().map(|step| (step.key, step.change().and_then(|change| change.value))))?;
         let partition = partition_of(&self.first_key)
             .ok_or("an atomic write needs a table that was created with --atomic")?;
         let show = |key| format!("`{}`", split_table(key).1.escape_ascii());

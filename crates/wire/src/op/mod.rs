@@ -11,7 +11,6 @@ mod conditional;
 mod declaration;
 mod delete;
 mod fill;
-mod filtered;
 mod locate;
 mod lookup;
 mod parcels;
@@ -33,7 +32,6 @@ pub use self::changes::*;
 pub use self::conditional::*;
 pub use self::declaration::*;
 pub use self::fill::*;
-pub use self::filtered::*;
 pub use self::parcels::*;
 pub use self::scan::*;
 pub use self::snapshot::*;
@@ -74,7 +72,6 @@ pub enum Op {
     Snapshots(Box<Snapshots>),
     AtSnapshot(Box<AtSnapshot>),
     Sweep(Box<Sweep>),
-    Filtered(Box<Filtered>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,7 +157,6 @@ impl Op {
             Op::Snapshots(request) => request.declaration(),
             Op::AtSnapshot(read) => read.declaration(),
             Op::Sweep(sweep) => sweep.declaration(),
-            Op::Filtered(read) => read.declaration(),
         }
     }
 
@@ -182,19 +178,6 @@ impl Op {
             Op::Snapshots(request) => keys.validate(None).and_then(|()| request.validate()),
             Op::AtSnapshot(read) => read.validate(),
             Op::Sweep(sweep) => sweep.validate(),
-            Op::Filtered(read) => keys.validate(None).and_then(|()| read.validate()),
-        }
-    }
-
-    /// Returns its scan, if it is a plain or a filtered one.
-    #[inline]
-    pub fn scan(&self) -> Option<&Scan> {
-        if let Op::Filtered(read) = self {
-            Some(&read.scan)
-        } else if let Op::Scan(scan) = self {
-            Some(scan)
-        } else {
-            None
         }
     }
 
@@ -204,7 +187,6 @@ impl Op {
         match self {
             Op::Scan(scan) => Some(&mut scan.max_bytes),
             Op::Changes(changes) => Some(&mut changes.scan.max_bytes),
-            Op::Filtered(read) => Some(&mut read.scan.max_bytes),
             Op::Where(request) => Some(&mut request.max_bytes),
             Op::AtSnapshot(read) => read.op.max_bytes_mut(),
             Op::Sweep(sweep) => sweep.read.max_bytes_mut(),
@@ -223,8 +205,8 @@ impl Op {
     #[inline]
     pub fn outcome_if_empty(&self) -> Option<Outcome> {
         self.declaration().keys.is_empty_range().then(|| match self {
-            Op::Scan(_) | Op::Filtered(_) => Outcome::Page(Page::default()),
-            Op::AtSnapshot(read) if read.op.scan().is_some() => Outcome::Page(Page::default()),
+            Op::Scan(_) => Outcome::Page(Page::default()),
+            Op::AtSnapshot(read) if matches!(read.op, Op::Scan(_)) => Outcome::Page(Page::default()),
             Op::Write { write: Write::Clear { .. }, .. } => Outcome::Cleared { cursor: None },
             Op::Get { .. }
             | Op::Lookup { .. }

@@ -122,12 +122,7 @@ impl AtSnapshot {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn takes(op: &Op) -> bool {
         match op {
-            Op::Get { .. }
-            | Op::Lookup { .. }
-            | Op::Scan(_)
-            | Op::Filtered(_)
-            | Op::Summary(_)
-            | Op::Changes(_) => true,
+            Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_) | Op::Summary(_) | Op::Changes(_) => true,
             Op::Write { .. }
             | Op::Locate { .. }
             | Op::Admin(_)

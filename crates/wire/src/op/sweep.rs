@@ -117,9 +117,10 @@ impl Sweep {
 
     pub(super) fn validate(&self) -> Result<(), String> {
         let is_walk = match self.read.without_snapshot() {
+            Op::Scan(scan) => !scan.reverse && !scan.is_empty() && self.watch.is_none(),
             Op::Summary(_) => self.watch.is_none(),
             Op::Changes(request) => request.steps.is_empty(),
-            read => read.scan().is_some_and(|scan| !scan.reverse && !scan.is_empty() && self.watch.is_none()),
+            _ => false,
         };
         if is_walk { self.read.validate() } else { Err("that read cannot be made as a sweep".into()) }
     }
@@ -134,7 +135,6 @@ impl Op {
     pub fn begin_at(&mut self, key: Bytes) {
         match self {
             Op::Scan(scan) => scan.from = key,
-            Op::Filtered(read) => read.scan.from = key,
             Op::Summary(summary) => summary.from = key,
             Op::Changes(request) => request.scan.from = key,
             Op::AtSnapshot(read) => read.op.begin_at(key),

@@ -67,7 +67,6 @@ impl Op {
         match self {
             Op::Get { key } | Op::Lookup { key } | Op::Locate { key } => enter(key),
             Op::Scan(scan) => enter(&mut scan.from),
-            Op::Filtered(read) => enter(&mut read.scan.from),
             Op::AtSnapshot(read) => return read.op.enter(table),
             Op::Sweep(sweep) => return sweep.read.enter(table),
             Op::Snapshots(request) => enter(&mut request.from),
@@ -112,7 +111,6 @@ impl Op {
     fn end_mut(&mut self) -> Option<&mut Option<Bytes>> {
         match self {
             Op::Scan(scan) => Some(&mut scan.to),
-            Op::Filtered(read) => Some(&mut read.scan.to),
             Op::AtSnapshot(read) => read.op.end_mut(),
             Op::Sweep(sweep) => sweep.read.end_mut(),
             Op::Snapshots(request) => Some(&mut request.to),

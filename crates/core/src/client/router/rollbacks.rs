@@ -54,8 +54,8 @@ pub(super) fn first_row_of(write: &Op) -> Op {
 /// Returns the keys of which an answer tells. A scan often asks up to its depot's end, and if all of that counted, every group
 /// with some of the depot's past would be a former group of its newest keys.
 fn keys_answered(op: &Op, outcome: &Outcome) -> Option<Fences> {
-    match (op.scan(), outcome) {
-        (Some(Scan { from, to, reverse, .. }), Outcome::Page(Page { cursor: Some(cursor), .. })) => {
+    match (op, outcome) {
+        (Op::Scan(Scan { from, to, reverse, .. }), Outcome::Page(Page { cursor: Some(cursor), .. })) => {
             Some(if *reverse { Fences::new(cursor, to.as_deref()) } else { Fences::new(from, Some(cursor)) })
         }
         _ => op.keys(),

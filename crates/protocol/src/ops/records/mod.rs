@@ -10,7 +10,6 @@ pub(super) mod digest;
 pub mod expire;
 pub(crate) mod expired_puts;
 pub mod fill;
-pub mod filtered;
 pub mod hearsay;
 pub mod holds;
 pub mod logged;

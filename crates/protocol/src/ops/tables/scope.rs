@@ -57,7 +57,7 @@ fn confine_to_default(op: &mut Op, roster: &Roster) -> Option<Outcome> {
             return (!op.declaration().keys.end_by(RESERVED_START)).then(reserved);
         }
         Op::Get { .. } | Op::Lookup { .. } => Outcome::Value(None),
-        Op::Scan(_) | Op::Filtered(_) => Outcome::Page(Page::default()),
+        Op::Scan(_) => Outcome::Page(Page::default()),
         Op::Summary(_) => Outcome::Summary(Box::default()),
         Op::Write { write: Write::Clear { .. }, .. } => Outcome::Cleared { cursor: None },
         _ => reserved(),

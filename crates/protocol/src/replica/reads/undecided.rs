@@ -133,9 +133,7 @@ impl Undecided {
             (Ask::Op(Op::Get { key } | Op::Lookup { key } | Op::Locate { key }), _) => {
                 Fences::new(key, Some(&Key::after(key)))
             }
-            (Ask::Op(op), Outcome::Page(page)) => {
-                op.scan().map_or_else(Fences::all, |scan| covered_by(scan, page.cursor.as_deref()))
-            }
+            (Ask::Op(Op::Scan(scan)), Outcome::Page(page)) => covered_by(scan, page.cursor.as_deref()),
             _ => Fences::all(),
         };
         self.keys.range(covered.low.clone()..).next().is_some_and(|key| covered.contains(key))
