@@ -24,7 +24,7 @@ use crate::seal::checksum;
 
 /// No other page begins with this. Format 7 has no segments.
 const SEGMENT: u8 = 0x81;
-const HEADER_BYTES: usize = 1 + 2 * size_of::<u32>();
+pub(super) const HEADER_BYTES: usize = 1 + 2 * size_of::<u32>();
 const BLOCK_LEAVES: usize = 16;
 /// A leaf is cut to take about this much of the disk, which is what a lookup reads. It never passes the cluster's limits.
 const STORED_LEAF_BYTES: usize = 8 << 10;

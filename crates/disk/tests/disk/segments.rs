@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rightlink_disk::fs::MemoryFs;
 use rightlink_disk::store::segment::choose_layout;
 use rightlink_protocol::storage::segment::{self, LayoutRequest, PagePart, PartRequest, Share};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest, PageId, Size, Stack, StoreWrite};
@@ -87,6 +88,23 @@ fn a_flipped_bit_fails_the_reads_that_meet_it_and_changes_no_other() {
         rig.flip("pages", offset, offset);
     }
     assert!(outcomes[0] > 0 && outcomes[1] > 10 * outcomes[0], "{outcomes:?}");
+}
+
+/// Bug 786: a small page is read in one go, which any bad sector fails.
+#[test]
+fn a_bad_sector_in_a_small_page_leaves_its_other_parts_readable() {
+    let (fs, records) = (MemoryFs::new(1 << 30, 1), records(300, false));
+    let rig = Rig::on(&fs);
+    let (open, _) = rig.open();
+    store(&records, Some(LIMITS), &open);
+    drop(open);
+    fs.power_cut();
+    fs.restart();
+    let (open, _) = rig.open();
+    fs.make_unreadable(&rig.path("pages"), *fs.written_sectors(&rig.path("pages")).last().unwrap());
+    assert!(open.verify(ID.0).is_none());
+    let first = read_parts(&[PartRequest::new(Point::At(&[]), Share::default())], &open).unwrap();
+    assert_eq!(first[0].records.at(0), records.at(0));
 }
 
 #[test]

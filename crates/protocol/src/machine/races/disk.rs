@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rightlink_tree::Records;
+use rightlink_tree::{LeafLimits, Records};
 
 use crate::base::codec;
 use crate::persist::LogRecord;
@@ -12,6 +12,8 @@ use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Rec
 pub struct Disk {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     pub pages: BTreeMap<PageId, Records>,
+    /// The pages of which only the part with this key is damaged. Each of their records is a part.
+    partly_sound: BTreeMap<PageId, (Records, &'static [u8])>,
     covered: LogSeq,
     synced: Vec<LogBatch>,
     unsynced: VecDeque<LogBatch>,
@@ -53,6 +55,15 @@ impl Disk {
             DiskRequest::LayOut(id, request) => {
                 let (page, layout) = request.carry_out(|records, _| records.clone().into());
                 Some(DiskEvent::LaidOut(id, page, layout))
+            }
+            DiskRequest::ReadParts(page, requests) if self.partly_sound.contains_key(&page) => {
+                let (records, lost) = &self.partly_sound[&page];
+                let parts =
+                    segment::parts(records, Some(LeafLimits { records: 1, bytes: usize::MAX }), &requests);
+                let (damaged, sound): (Vec<_>, _) =
+                    parts.sound.into_iter().partition(|part| part.fences.contains(lost));
+                let damaged = damaged.into_iter().map(|part| part.fences).collect();
+                Some(DiskEvent::Parts(page, segment::PartsRead { sound, damaged }))
             }
             DiskRequest::ReadParts(page, requests) => {
                 let parts = self.pages.get(&page).map(|records| segment::parts(records, None, &requests));
@@ -141,6 +152,10 @@ impl Disk {
 
     pub fn lose_page(&mut self, page: PageId) {
         self.pages.remove(&page);
+    }
+
+    pub fn lose_part(&mut self, page: PageId, key: &'static [u8]) {
+        self.partly_sound.extend(self.pages.remove(&page).map(|records| (page, (records, key))));
     }
 
     /// Makes every page read as damaged.

@@ -136,3 +136,46 @@ fn a_repair_does_not_bring_back_a_record_that_was_cleared_meanwhile() {
     trio.release_instead(|_| ());
     assert_eq!(end_repair(&mut trio, hurt), ["a=1"]);
 }
+
+/// Returns a trio whose one leaf has the keys `a` to `c` in one page, and on each machine has lost the part with one key.
+fn trio_without_parts(lost: [&'static [u8]; 3]) -> Trio {
+    let mut trio = Trio::new();
+    let machines = trio.roles();
+    for key in ["a", "b"] {
+        assert_eq!(trio.call(machines[0], Op::Write { id: None, write: put(key, "1") }), Outcome::Written);
+    }
+    save(&mut trio, put("c", "1"));
+    for (id, key) in machines.into_iter().zip(lost) {
+        let [page] = pages(&trio, id)[..] else { panic!("the writes share a page") };
+        trio.disk(id).lose_part(page, key);
+        trio.restart(id);
+    }
+    trio.run_ms(20_000);
+    trio
+}
+
+/// Bug 786.
+#[test]
+fn a_leaf_is_put_together_from_the_parts_that_each_replica_can_read() {
+    let mut trio = trio_without_parts([b"a", b"b", b"c"]);
+    for id in trio.roles() {
+        assert!(trio.machine(id).env.counters.pages_repaired > 0);
+        assert_eq!(readable(&mut trio, id), ["a=1", "b=1", "c=1"]);
+    }
+}
+
+#[test]
+fn a_part_that_every_replica_has_lost_does_not_keep_its_neighbours_from_being_salvaged() {
+    let mut trio = trio_without_parts([b"b"; 3]);
+    let ([holder, ..], mut rest, mut salvaged) = (trio.roles(), Some(Fences::all()), Vec::new());
+    while let Some(wanted) = rest {
+        let request = AdminRequest::Recover(RecoveryRequest::SoundPart(GROUP, wanted.clone()));
+        let reply = (0..3).find_map(|_| trio.ask(holder, &request).ok());
+        let Some(AdminReply::Recovery(RecoveryReply::SoundPart { keys, part, .. })) = reply else {
+            panic!("{reply:?}")
+        };
+        salvaged.extend(part.changes().iter().filter(|_| part.is_whole()).map(|record| record.key.to_vec()));
+        rest = wanted.without(&keys).next();
+    }
+    assert_eq!(salvaged, [b"a", b"c"]);
+}

@@ -28,6 +28,7 @@ use crate::recovery::{
 };
 use crate::roster::{IndexBuild, RecoveryNumber};
 use crate::state::{Body, Cause, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, Staged, read_ahead_by};
+use crate::storage::segment::ReadAhead;
 use crate::{Format, Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
@@ -188,13 +189,22 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
         return Ok(RecoveryReply::Outdated);
     };
     let leaf = node.leaf().expect("the lowest level");
-    if node.is_segment() {
-        keys = leaf.first_alike(&keys, pages)?;
+    if node.is_segment() || node.is_unreadable(pages) {
+        keys = leaf.first_alike(&keys, pages).inspect_err(|_| look_for_sound_parts(&keys, nodes, pages))?;
     }
     let mut part = leaf.sound_part(&keys, node.changed_at, pages)?;
     keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
     part.deltas.iter_mut().for_each(|delta| delta.changes = delta.changes.clip(&keys));
     Ok(RecoveryReply::SoundPart { keys, changed_at: node.changed_at, part })
+}
+
+/// Begins to read the parts of the next damaged leaves from `keys` on, since a truncated file leaves thousands of them.
+fn look_for_sound_parts(keys: &Fences, nodes: &Nodes, pages: &mut Pages) {
+    for node in nodes.overlapping(Level::LEAF, &Fences::new(&keys.low, None)).take(LEAVES_PER_PAGE) {
+        if let Some(leaf) = node.leaf().filter(|_| !node.is_segment() && node.is_unreadable(pages)) {
+            _ = leaf.first_alike(node.fences(), pages);
+        }
+    }
 }
 
 /// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.
@@ -218,7 +228,7 @@ pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
 }
 
 /// Reads one page of a listing. The leaves that it names as unreadable may be given up. If it `is_salvage`, it has what is sound
-/// of a damaged segment. Otherwise it names that whole, since a segment is reverted from its first key to its last.
+/// of a damaged leaf. Otherwise it names that whole, since a leaf is reverted from its first key to its last.
 pub fn list(
     listing: &Listing,
     is_salvage: bool,
@@ -351,25 +361,25 @@ fn page_of_leaves(
         };
         let Storage { pages, cache, .. } = &mut env.storage;
         let (low, node) = (fences.low.clone(), nodes.covering(Level::LEAF, Point::At(&fences.low)));
-        let damaged = node.filter(|node| is_salvage && node.is_segment() && node.is_unreadable(pages));
-        let read = if let Some(segment) = damaged.and_then(Node::leaf) {
-            segment.first_alike(&fences, pages).and_then(|alike| {
+        let damaged = node.filter(|node| is_salvage && node.is_unreadable(pages));
+        let read = if let Some((node, leaf)) = damaged.zip(damaged.and_then(Node::leaf)) {
+            let alike =
+                leaf.first_alike(&fences, pages).inspect_err(|_| look_for_sound_parts(&fences, nodes, pages));
+            alike.and_then(|alike| {
                 fences = alike;
-                let (node, read) =
-                    nodes.fetch_part(Point::At(&low), 0, None, pages, cache).expect("it is here");
-                let (part, records) = read?;
-                fences.high = fences.high.clone().min(part.high.clone());
-                Ok((node, records))
+                let part = leaf.read_part(&fences, Point::At(&low), ReadAhead::default(), pages, cache)?;
+                fences = part.fences;
+                Ok((node, part.records))
             })
         } else {
             let (node, read) = nodes.fetch(Point::At(&low), pages, cache).expect("the leaf is here");
-            read.map(|records| (node, records))
+            read.map(|records| (node, records.clone()))
         };
         match read {
             Ok((leaf, records)) => {
-                fences.high = end_of_part(records, &fences, room);
+                fences.high = end_of_part(&records, &fences, room);
                 let records = Arc::new(index::records_among(
-                    records,
+                    &records,
                     &fences,
                     ledger,
                     staged,

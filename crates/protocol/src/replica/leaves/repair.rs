@@ -2,7 +2,7 @@
 //!
 //! A request or the [`Scrub`] meets a damaged page. Each leaf that needs it is a *wound*. A peer sends its records for
 //! that leaf's fences ([`super::repair_transfer`]), and they take the page's place once this replica has applied as much as the peer had.
-//! A segment can be put together from the leaves that each replica can still read of it.
+//! A leaf or a segment can be put together from the parts that each replica can still read of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

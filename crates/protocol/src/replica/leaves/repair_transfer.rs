@@ -174,7 +174,7 @@ impl Supply {
 }
 
 /// Returns the first range of the node's `keys`, with its records unless they are damaged, or `None` while they are being read.
-/// The range has all the keys, except in a damaged segment, which is read a leaf at a time.
+/// The range has all the keys, unless a page is damaged. It is then read a part at a time.
 fn read_first(node: &Node, keys: Fences, storage: &mut Storage) -> Option<(Fences, Option<Arc<Records>>)> {
     let (pages, cache) = (&mut storage.pages, &mut storage.cache);
     match node.image(pages) {
@@ -183,9 +183,8 @@ fn read_first(node: &Node, keys: Fences, storage: &mut Storage) -> Option<(Fence
             Some((keys, records))
         }
         Err(Unread::Reading(_)) => None,
-        Err(Unread::Damaged(_)) if !node.is_segment() => Some((keys, None)),
         Err(Unread::Damaged(_)) => {
-            let leaf = node.leaf().expect("a segment is on the lowest level");
+            let leaf = node.leaf().expect("only a leaf has pages");
             match leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::ALL, pages, cache) {
                 Ok(part) => Some((part.fences, Some(part.records))),
                 Err(Unread::Reading(_)) => None,

@@ -400,8 +400,8 @@ impl Leaf {
         image
     }
 
-    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`. In a segment, those
-    /// must all be [alike](Leaf::first_alike).
+    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`. If those are all
+    /// [alike](Leaf::first_alike), it also has what is sound of the damaged pages.
     pub fn sound_part(
         &self,
         keys: &Fences,
@@ -414,7 +414,7 @@ impl Leaf {
             return Ok(SoundPart { deltas, merged_at: self.merged_at });
         }
         let layers =
-            || self.layers.iter().filter(|layer| !self.is_segment || layer.covers(Point::At(&keys.low)));
+            || self.layers.iter().filter(|layer| layer.clip.as_ref().is_none_or(|clip| clip.overlaps(keys)));
         let sound: Vec<_> =
             layers().map(|layer| layer.page.id()).filter(|page| !pages.damaged().contains(page)).collect();
         pages.request(sound.iter().copied())?;
@@ -427,11 +427,11 @@ impl Leaf {
             let page = layer.page.id();
             let records = match sound.contains(&page) {
                 true => Some(pages.share(page)),
-                false if self.is_segment => pages
+                false => pages
                     .request_part(page, Point::At(&keys.low), ReadAhead::default())
                     .ok()
+                    .filter(|part| part.fences.encloses(keys))
                     .map(|part| part.records),
-                false => None,
             };
             let Some(records) = records else {
                 let ended = std::mem::replace(&mut top, begin(Some(layer.as_of)));

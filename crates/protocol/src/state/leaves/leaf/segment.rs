@@ -137,7 +137,7 @@ impl Leaf {
     }
 
     /// Returns the records around `point` of a segment with these `fences`, for about one of its leaves. If that has to be
-    /// read, so is what lies `ahead`.
+    /// read, so is what lies `ahead`. An ordinary leaf is read like this once it is damaged, since its first page has parts too.
     pub(crate) fn read_part(
         &self,
         fences: &Fences,
@@ -152,6 +152,7 @@ impl Leaf {
         parts.iter().for_each(|(_, part)| narrow(&mut fences, &part.fences));
         let stack = || parts.iter().map(|(_, part)| &part.records).chain(&self.changes);
         if let Some((Layer { clip: None, .. }, first)) = parts.first().filter(|_| self.is_laid_out())
+            && (self.is_segment || !first.records.has_deletions())
             && first.records.within(&fences).len() == first.records.len()
             && stack().skip(1).all(|late| late.within(&fences).len() == 0)
         {
@@ -183,14 +184,14 @@ impl Leaf {
             .unwrap_or_default())
     }
 
-    /// Returns the first of these keys of a segment that have the same pages, and in each of those that is damaged the same leaf.
-    /// So the damage to one leaf does not cost its neighbours.
+    /// Returns the first of these keys that have the same pages, and in each of those that is damaged the same part. So the
+    /// damage to one part does not cost its neighbours.
     pub fn first_alike(&self, keys: &Fences, pages: &mut Pages) -> Result<Fences, Unread> {
         let point = Point::At(&keys.low);
         let mut alike = self.same_pages_around(point, keys);
         for page in self.layers.iter().filter(|layer| layer.covers(point)).map(|layer| layer.page.id()) {
             if pages.damaged().contains(&page) {
-                if page == self.layers[0].page.id() {
+                if self.is_segment && page == self.layers[0].page.id() {
                     pages.locate_hang(page)?;
                 }
                 // The caller goes on to the following leaves.
