@@ -62,6 +62,7 @@ pub fn merge<'a>(shards: impl IntoIterator<Item = &'a MachineStatus>) -> Machine
         node.expiry_stopped |= shard.expiry_stopped;
         node.lacks_roster_proof |= shard.lacks_roster_proof;
         node.ext.awaits_trail |= shard.ext.awaits_trail;
+        node.ext.has_stopped_disk |= shard.ext.has_stopped_disk;
         node.ext.owes_trail |= shard.ext.owes_trail;
         node.condition = node.condition.max(shard.condition);
         node.probation = node.probation.into_iter().chain(shard.probation).max_by_key(|&(_, left)| left);

@@ -98,6 +98,7 @@ impl Member {
                 let trouble = replica.unreadiness()?;
                 Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
             })
+            .or_else(|| self.status.ext.has_stopped_disk.then(|| "its disk has stopped answering".into()))
             .or_else(|| {
                 self.status.ext.awaits_enrolment.then(|| {
                     "its computer does not count toward the majority that a restart needs yet".into()

@@ -95,6 +95,8 @@ extension! {
         65 => pub trail_passed_over: Vec<MachineId>,
         /// It has been away, and no other node has confirmed since that it has all this machine's entries of the audit trail.
         66 => pub owes_trail: bool,
+        /// Its disk has stopped syncing, writing or reading, so its groups could not rely on it.
+        88 => pub has_stopped_disk: bool,
     }
 }
 
@@ -179,7 +181,7 @@ pub struct ReplicaStatus {
     pub leaving: Coverage,
     /// Its log has entries after `applied`.
     pub has_unapplied: bool,
-    /// It is [far behind](is_far_behind) what a mate last said that it had applied.
+    /// It is [far behind](is_far_behind) what a mate last said that it had applied, has not kept up lately, or is taking a copy.
     pub is_far_behind: bool,
     pub damaged_pages: u64,
     /// The first run of keys that it cannot read until a damaged page is repaired.

@@ -438,6 +438,7 @@ impl Machine {
                 awaits_enrolment: self.awaits_enrolment(),
                 is_suspect: self.is_suspect_elector(),
                 trail_passed_over: self.audit_spread.passed_over().to_vec(),
+                has_stopped_disk: self.env.health.has_stopped_disk(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env.storage),
                 owes_trail: self
                     .audit_spread

@@ -67,7 +67,7 @@ impl Replica {
             served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
             leaving,
             has_unapplied: self.has_unapplied(),
-            is_far_behind: self.core.mates.are_far_ahead(&self.core),
+            is_far_behind: self.intake.is_copying() || self.core.mates.are_far_ahead(&self.core, env.now),
             damaged_pages: self.mender.damaged() as u64,
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),

@@ -210,6 +210,45 @@ fn two_followers_that_cannot_reach_each_other_are_reported() -> Result {
     assert_out_of_touch(followers[0], &followers[1..], world)
 }
 
+/// Bug 789: it lacks few entries, and is as large as its mates.
+#[test]
+fn a_replica_is_not_ready_while_it_lacks_many_overwrites() -> Result {
+    let mut world = cluster()?;
+    let slow = followers(&mut world)?[0];
+    world.inject(Fault::Disk(slow, DiskHealth::Slow(10_000)))?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for number in 0..600 {
+        let write = Write::Put { key: "large".into(), value: format!("{number:04}").repeat(16_000).into() };
+        assert!(world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.is_ok());
+    }
+    let is_ready = |world: &World| {
+        world
+            .machine(slow)
+            .expect("it is up")
+            .status()
+            .replicas
+            .iter()
+            .all(|replica| replica.unreadiness().is_none())
+    };
+    assert!(world.run_until(2 * SECOND, |world| !is_ready(world))?);
+    assert_well_once_healed(&mut world)?;
+    assert!(is_ready(&world));
+    Ok(())
+}
+
+#[test]
+fn a_machine_says_that_its_disk_has_stopped() -> Result {
+    let mut world = cluster()?;
+    let hung = followers(&mut world)?[0];
+    let has_stopped = |world: &World| world.machine(hung).expect("it is up").status().ext.has_stopped_disk;
+    world.inject(Fault::Disk(hung, DiskHealth::Hung))?;
+    assert!(is_written(&mut world, NEAR[0], "key")? && !has_stopped(&world));
+    assert!(world.run_until(2 * SECOND, has_stopped)?);
+    assert_well_once_healed(&mut world)?;
+    assert!(!has_stopped(&world));
+    Ok(())
+}
+
 #[test]
 fn a_replica_is_not_ready_while_it_is_far_behind() -> Result {
     let mut world = cluster()?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::judge::latency_limit;
+use super::judge::{INEXCUSABLE_STALL, latency_limit};
 use crate::Time;
 use crate::base::condition::Symptom;
 use crate::env::Env;
@@ -11,6 +11,8 @@ use crate::env::Env;
 const LASTING_BACKLOG: Duration = Duration::from_millis(200);
 /// A log that is this far behind has stalled, whatever the other disks do.
 const STALLED_LOG: Duration = Duration::from_millis(500);
+/// A machine whose disk has stood still for this long is not ready.
+const STOPPED: Duration = Duration::from_secs(1);
 /// A disk has hung once it has finished no sync, or no read, for this long, or one read has been stuck for as long.
 const HUNG: Duration = Duration::from_secs(5);
 /// The same for a write to the page store, which may hold a whole checkpoint.
@@ -62,7 +64,8 @@ impl DiskProgress {
 /// Tells a disk that is slow from disks that all are, as when they share a device.
 ///
 /// Then each is by turns much slower than the others, for longer than a judge needs. So while two of its peers' disks are slow too,
-/// a machine admits a delay of its own only once its average has stood out from theirs for seconds.
+/// a machine admits a delay of its own only once its average has stood out from theirs for seconds. Nothing excuses a disk
+/// that has stopped while theirs go on.
 #[derive(Default)]
 pub struct Company {
     ticked_at: Time,
@@ -74,7 +77,9 @@ pub struct Company {
 }
 
 impl Company {
-    pub fn tick(&mut self, now: Time, own: Duration, others: Duration) {
+    /// Takes this machine's disk, and the second longest and the longest of its peers' delays.
+    pub fn tick(&mut self, now: Time, disk: &DiskMonitor, [others, longest]: [Duration; 2]) {
+        let own = disk.expected_delay();
         let weight = (now - std::mem::replace(&mut self.ticked_at, now)).div_duration_f32(AVERAGED).min(1.0);
         let averaged =
             |average: Duration, latest: Duration| average.mul_f32(1.0 - weight) + latest.mul_f32(weight);
@@ -84,6 +89,7 @@ impl Company {
         let others = others.max(self.others);
         self.is_excused = others >= SLOW_COMPANY
             && own < INEXCUSABLE.0.max(INEXCUSABLE.1 * others)
+            && disk.standstill() < latency_limit(longest.max(others), 1.0) + INEXCUSABLE_STALL
             && self.stands_out_since.is_none_or(|since| now - since < AVERAGED);
     }
 
@@ -119,6 +125,11 @@ impl DiskMonitor {
         self.progress.sync_stall.max(self.progress.read_stall)
     }
 
+    /// The same, or for how long checkpoints have been behind with no write to the store finished.
+    fn standstill(&self) -> Duration {
+        self.stall().max(self.backlog.min(self.progress.store_stall))
+    }
+
     /// How long work would probably wait if there were some.
     pub fn expected_delay(&self) -> Duration {
         self.progress.sync_time.max(self.backlog)
@@ -132,6 +143,11 @@ impl DiskMonitor {
     /// Whether the disk is further behind than a burst would leave it.
     pub fn is_stalled(&self) -> bool {
         self.backlog >= LASTING_BACKLOG || self.progress.sync_stall >= STALLED_LOG
+    }
+
+    /// Whether it has stood still for longer than any burst explains, although perhaps not yet for long enough to be a fault.
+    pub fn has_stopped(&self) -> bool {
+        self.standstill() >= STOPPED || self.progress.store_stall >= HUNG_STORE
     }
 
     pub fn has_hung_log(&self) -> bool {
@@ -149,12 +165,43 @@ impl DiskMonitor {
     }
 }
 
-#[test]
-fn disks_that_are_a_little_slow_do_not_excuse_one_that_has_stopped() {
-    let is_excused = |own_ms, others_ms| {
-        let mut company = Company::default();
-        company.tick(Time::ZERO, Duration::from_millis(own_ms), Duration::from_millis(others_ms));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(millis: u64) -> Duration {
+        Duration::from_millis(millis)
+    }
+
+    /// Says whether a disk is excused that has made this progress for `lasting_ms`, beside peers with these delays.
+    fn is_excused(progress: DiskProgress, lasting_ms: u64, others_ms: [u64; 2]) -> bool {
+        let (mut disk, mut company) = (DiskMonitor::default(), Company::default());
+        [0, lasting_ms].into_iter().for_each(|at| disk.tick(Time::ZERO + ms(at), progress));
+        company.tick(Time::ZERO, &disk, others_ms.map(ms));
         company.excuses()
-    };
-    assert!(is_excused(500, 12) && is_excused(1500, 200) && !is_excused(1500, 12));
+    }
+
+    #[test]
+    fn disks_that_are_a_little_slow_do_not_excuse_one_that_is_very_slow() {
+        let syncs_take = |millis| DiskProgress { sync_time: ms(millis), ..DiskProgress::default() };
+        assert!(is_excused(syncs_take(500), 0, [12; 2]) && is_excused(syncs_take(1500), 0, [200; 2]));
+        assert!(!is_excused(syncs_take(1500), 0, [12; 2]));
+    }
+
+    /// Bug 788.
+    #[test]
+    fn a_disk_that_has_stopped_is_excused_only_while_another_has_too() {
+        let (usual, stall) = (DiskProgress { sync_time: ms(8), ..DiskProgress::default() }, ms(300));
+        for stopped in [
+            DiskProgress { sync_stall: stall, ..usual },
+            DiskProgress { read_stall: stall, ..usual },
+            DiskProgress { store_stall: stall, is_behind: true, ..usual },
+        ] {
+            assert!(!is_excused(stopped, 300, [8, 8]) && is_excused(stopped, 300, [8, 200]), "{stopped:?}");
+        }
+        assert!(
+            is_excused(DiskProgress { store_stall: stall, ..usual }, 300, [8, 8]),
+            "a checkpoint may take long"
+        );
+    }
 }

@@ -35,7 +35,7 @@ const SCARCE_IF_ONE_IN: usize = 4;
 /// The judge abstains for this long afterwards. Machines work off their backlogs at different times.
 const ABSTENTION: Duration = Duration::from_secs(3);
 /// No competition for cores explains a disk that has stalled for this much longer than an outlier's latency.
-const INEXCUSABLE_STALL: Duration = Duration::from_millis(200);
+pub const INEXCUSABLE_STALL: Duration = Duration::from_millis(200);
 /// A peer is accused once it has been an outlier for this long. One slow sync or one lost packet takes less.
 const ENOUGH_EVIDENCE: Duration = Duration::from_millis(400);
 /// Evidence stops growing here, so that an accusation outlasts its cause by long enough to be heard, and no longer.

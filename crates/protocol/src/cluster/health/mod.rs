@@ -179,10 +179,10 @@ impl Health {
     pub fn tick(&mut self, now: Time, disk: DiskProgress, detector: &Peers) -> bool {
         self.disk.tick(now, disk);
         let delays = self.judge.disk_delays(now, detector).map(|(_, delay)| delay);
-        let [second_longest, _] = delays.fold([Duration::ZERO; 2], |[second, first], delay| {
+        let two_longest = delays.fold([Duration::ZERO; 2], |[second, first], delay| {
             [second.max(delay.min(first)), first.max(delay)]
         });
-        self.company.tick(now, self.disk.expected_delay(), second_longest);
+        self.company.tick(now, &self.disk, two_longest);
         self.judge.tick(now, self.self_report(), detector);
         self.losses
             .tick(now, |peer| self.judge.knows(peer) && detector.silence_of(now, peer) < LINK_FORGOTTEN);
@@ -226,6 +226,11 @@ impl Health {
     /// Whether the disk has stalled, or is the reason for which the peers find this machine slow.
     pub fn is_disk_slow(&self) -> bool {
         self.disk.is_stalled() || self.slowness == Some(Symptom::SlowDisk)
+    }
+
+    /// Whether the disk has stopped syncing, writing or reading.
+    pub fn has_stopped_disk(&self) -> bool {
+        self.disk.has_stopped()
     }
 
     /// Whether the disk has hung in a sync, so that this machine can neither vote nor acknowledge.

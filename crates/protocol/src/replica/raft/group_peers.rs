@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::keeping_up::KeepingUp;
 use crate::admin::is_far_behind;
 use crate::base::condition::Condition;
 use crate::base::dated::TimeOfDay;
@@ -94,6 +95,7 @@ pub enum NoHorizon {
 #[derive(Default)]
 pub struct GroupPeers {
     standings: BTreeMap<MachineId, (ReplicaHeartbeat, Time)>,
+    keeping_up: KeepingUp,
 }
 
 impl GroupPeers {
@@ -105,9 +107,12 @@ impl GroupPeers {
         self.standings.remove(&machine);
     }
 
-    pub fn expire(&mut self, env: &Network) {
+    /// Forgets the mates that have fallen silent, and compares the others with what this replica has `applied`.
+    pub fn tick(&mut self, applied: Index, env: &Network) {
         self.standings
             .retain(|&mate, (_, heard_at)| env.now - *heard_at < STANDING_LIFE + env.peers.slack_with(mate));
+        let furthest = self.standings.values().map(|(mate, _)| mate.applied.index).max();
+        self.keeping_up.tick(applied, furthest, env.now);
     }
 
     /// The standing of a mate that is in touch.
@@ -123,10 +128,11 @@ impl GroupPeers {
     }
 
     /// Whether this replica is far behind some mate. A pulse is never newer than the truth, so it errs only toward no.
-    pub fn are_far_ahead(&self, core: &Core) -> bool {
+    pub fn are_far_ahead(&self, core: &Core, now: Time) -> bool {
         let (applied, bytes) = (core.consensus.applied().index, core.state.nodes.total().bytes as u64);
         self.standings.values().any(|(mate, _)| {
             is_far_behind(mate.applied.index.0.saturating_sub(applied.0), mate.bytes.saturating_sub(bytes))
+                || self.keeping_up.has_fallen_behind(applied, mate.applied.index, now)
         })
     }
 

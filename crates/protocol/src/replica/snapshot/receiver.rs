@@ -58,6 +58,11 @@ impl Intake {
         }
     }
 
+    /// Whether a copy is being fetched or installed.
+    pub fn is_copying(&self) -> bool {
+        !matches!(self, Intake::Idle)
+    }
+
     pub fn is_installing(&self) -> bool {
         matches!(self, Intake::Installing { .. })
     }
