@@ -162,4 +162,5 @@ fn bytes_of(request: &Request) -> usize {
     size_of::<Request>()
         + request.op.key().map_or(0, |key| key.len())
         + crate::client::value_bytes(&request.op)
+        + if let rightlink_wire::Scope::Table(name) = &request.scope { name.len() } else { 0 }
 }

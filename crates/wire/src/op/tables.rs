@@ -26,6 +26,17 @@ pub enum Scope {
 }
 
 impl Scope {
+    /// Says whether the name is too long to be passed on. A shorter one that no table has is refused by the machine.
+    #[inline]
+    pub fn validate(&self) -> Result<(), String> {
+        match self {
+            Scope::Table(name) => {
+                super::declaration::fits("table's name", name.as_bytes(), rightlink_tree::MAX_KEY_BYTES)
+            }
+            Scope::Default | Scope::Tree => Ok(()),
+        }
+    }
+
     /// Returns the scope of an operation whose author knows nothing but the keys of the tree.
     #[inline]
     pub fn implied_by(op: &Op) -> Scope {

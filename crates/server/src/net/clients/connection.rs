@@ -266,11 +266,11 @@ impl Connection {
         let answer_bytes = self.note_request(&request.op);
         if let Op::Ping = request.op {
             self.answer_at_once(Response::plain(request.id, Outcome::Pong), meter);
+        } else if let Some(refusal) = refuse_oversized(&request) {
+            self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = self.deny(&mut request) {
             self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = self.refuse_shut_out(&request) {
-            self.answer_at_once(refusal, meter);
-        } else if let Some(refusal) = refuse_oversized(&request) {
             self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = refuse_deadline_without_run(&request) {
             self.answer_at_once(refusal, meter);
@@ -543,9 +543,10 @@ fn refuse_over_allowance(id: u64) -> Response {
     Response::plain(id, Outcome::failed(FailureKind::Overloaded, message))
 }
 
-/// Refuses a request whose key or value is too long. The machine would do so too, but only after it had waited in the queue.
+/// Refuses a request whose key, value or table's name is too long, before another refusal quotes it, a queue holds it, or a proxy
+/// passes on a frame that has outgrown its limit.
 fn refuse_oversized(request: &Request) -> Option<Response> {
-    let problem = request.op.validate().err()?;
+    let problem = request.scope.validate().and_then(|()| request.op.validate()).err()?;
     Some(Response::plain(request.id, Outcome::failed(FailureKind::Invalid, problem)))
 }
 

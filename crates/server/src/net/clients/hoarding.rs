@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use rightlink_access::{Authority, Credentials, Guard, Identity, Role};
 use rightlink_protocol::ClientId;
-use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Scan, frame};
+use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, Scan, Scope, frame};
 
 use super::{Arrival, Clients, IoThreads};
 use crate::meter::Readings;
@@ -339,6 +339,21 @@ fn a_request_that_waits_keeps_nothing_that_was_read_with_it() {
     assert!(
         machine.served.iter().all(|(_, request)| matches!(&request.op, Op::Get { key } if key.is_unique()))
     );
+}
+
+/// Bug 790: a proxy would add its own fields, and the machine would close the connection that all its callers share.
+#[test]
+fn a_tables_name_that_fills_the_frame_is_not_passed_on() {
+    let (mut machine, mut bytes) = (Machine::new(), Vec::new());
+    let mut caller = machine.connect("caller");
+    let scope = Scope::Table("x".repeat(MAX_CLIENT_FRAME - 100).into());
+    Request { scope, ..Request::new(1, Op::Get { key: "small".into() }) }.encode_frame(&mut bytes);
+    machine.send(&mut caller, &bytes);
+    let outcome = machine.next_reply(&mut caller).outcome;
+    assert!(
+        matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Invalid && failure.message.len() < 200)
+    );
+    assert!(machine.served.is_empty());
 }
 
 #[test]
