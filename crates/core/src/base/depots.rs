@@ -149,8 +149,10 @@ impl FromStr for Depots {
             Some((first.parse::<u32>().ok()?, last.parse::<u32>().ok()?))
                 .filter(|(first, last)| first <= last)
         };
-        let mut given: Vec<_> = (text.split(',').map(parse).collect::<Option<_>>())
-            .ok_or_else(|| format!("`{text}` is not a list of depots: write one such as 3,17,40-49"))?;
+        let refusal =
+            |run: &str| format!("`{run:.40}` is no depot or run of depots: write a list such as 3,17,40-49");
+        let mut given: Vec<_> =
+            text.split(',').map(|run| parse(run).ok_or_else(|| refusal(run))).collect::<Result<_, _>>()?;
         given.sort_unstable();
         let mut runs: Vec<RangeInclusive<u32>> = Vec::new();
         for (first, last) in given {
