@@ -19,7 +19,8 @@ pub struct Ballot {
     pub vote: Option<MachineId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Membership {
     pub voters: Vec<MachineId>,
     /// They receive the log and count for nothing.
@@ -30,6 +31,23 @@ pub struct Membership {
     pub roster_edition: u64,
     /// It only repeats the one before, to close a move.
     pub is_closing: bool,
+    #[serde(skip)]
+    pub ext: MembershipExt,
+}
+
+crate::extension! {
+    pub struct MembershipExt for Membership {
+        /// The two voters that are changing places, if the membership is a joint one. It needs format 11.
+        1 => pub exchange: Option<Exchange>,
+    }
+}
+
+/// Makes a membership Raft's *joint consensus*: it takes a majority of the voters without the newcomer, and one of those without
+/// the leaver. So the two that stay are enough, and the other two may share a host or a zone that fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange {
+    pub leaver: MachineId,
+    pub newcomer: MachineId,
 }
 
 impl Membership {
@@ -41,12 +59,25 @@ impl Membership {
         self.members().any(|member| member == machine)
     }
 
+    /// Returns how many voters are sure to be a majority, whichever they are.
     pub fn majority(&self) -> usize {
         self.voters.len() / 2 + 1
     }
 
     pub fn has_majority(&self, agrees: impl Fn(MachineId) -> bool) -> bool {
-        self.voters.iter().filter(|&&voter| agrees(voter)).count() >= self.majority()
+        let ayes = self.voters.iter().filter(|&&voter| agrees(voter)).count();
+        match self.ext.exchange {
+            None => ayes >= self.majority(),
+            Some(Exchange { leaver, newcomer }) => [leaver, newcomer]
+                .into_iter()
+                .all(|left_out| 2 * (ayes - usize::from(agrees(left_out))) > self.voters.len() - 1),
+        }
+    }
+
+    /// Returns the voters, but for the newcomer of an exchange. Nothing is decided without a majority of these.
+    pub fn established_voters(&self) -> impl Iterator<Item = MachineId> {
+        let newcomer = self.ext.exchange.map(|exchange| exchange.newcomer);
+        self.voters.iter().copied().filter(move |&voter| Some(voter) != newcomer)
     }
 }
 
@@ -62,7 +93,7 @@ pub struct Entry {
 pub enum Payload {
     /// Any number of encoded commands.
     Commands(Bytes),
-    /// It differs from the last by one machine, and takes effect when it is applied.
+    /// It differs from the last by one machine or by its exchange, and takes effect when it is applied.
     Membership(Box<Membership>),
 }
 

@@ -1,11 +1,12 @@
 //! Between our types and the library's. Its protobuf parser never sees a byte from the network or the disk.
 
 use bytes::Bytes;
-use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, EntryType, MessageType};
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfState, EntryType, MessageType};
+use raft::{Changer, ProgressTracker};
 
 use crate::base::codec;
 use crate::base::identity::history::Prefix;
-use crate::base::raft::{Entry, Kind, Membership, Payload, Position, RaftMessage};
+use crate::base::raft::{Entry, Exchange, Kind, Membership, Payload, Position, RaftMessage};
 use crate::{Index, MachineId, Start, Term};
 
 const KINDS: [(Kind, MessageType); 10] = [
@@ -99,25 +100,53 @@ pub fn message_out(message: &eraftpb::Message, applied: Prefix) -> Option<(Machi
     Some((machine_id(message.to)?, ours))
 }
 
-/// The library's steps from one membership to the next.
-pub fn changes(old: &Membership, new: &Membership) -> Vec<ConfChangeV2> {
-    let added = |machines: &[MachineId], before: &[MachineId], change| -> Vec<_> {
-        machines
+/// Returns a membership as the library has it. The leaver of an exchange becomes a learner when that ends.
+pub fn conf_state(membership: &Membership) -> ConfState {
+    let leaver = membership.ext.exchange.map(|exchange| exchange.leaver);
+    let outgoing = membership.established_voters().filter(|_| leaver.is_some());
+    ConfState {
+        voters: membership
+            .voters
             .iter()
-            .filter(|machine| !before.contains(machine))
-            .map(|&machine| (machine, change))
-            .collect()
+            .copied()
+            .filter(|&voter| Some(voter) != leaver)
+            .map(raft_id)
+            .collect(),
+        learners: membership.learners.iter().copied().map(raft_id).collect(),
+        voters_outgoing: outgoing.map(raft_id).collect(),
+        learners_next: leaver.into_iter().map(raft_id).collect(),
+        ..Default::default()
+    }
+}
+
+/// Takes the library's tracker from the membership that it has to the `next`. No vote is counted between the steps.
+pub fn reconfigure(tracker: &mut ProgressTracker, next: &Membership, last_index: u64) {
+    let single = |change_type, node_id| ConfChangeSingle { change_type, node_id, ..Default::default() };
+    let apply = |change: raft::Result<_>, tracker: &mut ProgressTracker| {
+        let (conf, progress) = change.expect("the membership follows from the last");
+        tracker.apply_conf(conf, progress, last_index);
     };
-    let removed = old.members().filter(|&machine| !new.includes(machine));
-    added(&new.voters, &old.voters, ConfChangeType::AddNode)
-        .into_iter()
-        .chain(added(&new.learners, &old.learners, ConfChangeType::AddLearnerNode))
-        .chain(removed.map(|machine| (machine, ConfChangeType::RemoveNode)))
-        .map(|(machine, change_type)| ConfChangeSingle {
-            change_type,
-            node_id: raft_id(machine),
-            ..Default::default()
-        })
-        .map(|change| ConfChangeV2 { changes: vec![change].into(), ..Default::default() })
-        .collect()
+    if let Some(Exchange { leaver, newcomer }) = next.ext.exchange {
+        let changes = [
+            single(ConfChangeType::AddNode, raft_id(newcomer)),
+            single(ConfChangeType::AddLearnerNode, raft_id(leaver)),
+        ];
+        return apply(Changer::new(tracker).enter_joint(false, &changes), tracker);
+    }
+    if !tracker.conf().to_conf_state().voters_outgoing.is_empty() {
+        apply(Changer::new(tracker).leave_joint(), tracker);
+    }
+    let (old, new) = (tracker.conf().to_conf_state(), conf_state(next));
+    let beyond = |these: &[u64], those: &[u64], change_type| {
+        Vec::from_iter(these.iter().filter(|id| !those.contains(id)).map(|&id| single(change_type, id)))
+    };
+    let [old_members, new_members] = [&old, &new].map(|conf| [&conf.voters[..], &conf.learners].concat());
+    let changes = [
+        beyond(&new.voters, &old.voters, ConfChangeType::AddNode),
+        beyond(&new.learners, &old.learners, ConfChangeType::AddLearnerNode),
+        beyond(&old_members, &new_members, ConfChangeType::RemoveNode),
+    ];
+    for change in changes.concat() {
+        apply(Changer::new(tracker).simple(&[change]), tracker);
+    }
 }

@@ -24,6 +24,7 @@ mod late_snapshots;
 mod layouts;
 mod memory;
 mod mending;
+mod moves;
 mod old_groups;
 mod page_stacks;
 mod phases;

@@ -205,10 +205,13 @@ fn a_follower_that_is_not_proven_yet_serves_no_read() {
     assert!(trio.sent(is_question).is_some());
 }
 
-/// A group has four voters in the middle of every move.
+/// Before format 11, a group needs three of four voters in the middle of every move.
 #[test]
 fn a_follower_serves_no_read_while_it_and_the_leader_are_no_majority() {
-    let (mut trio, [leader, follower, leaver]) = with_old_value();
+    let mut trio = Trio::in_format(crate::Format::V10, Default::default());
+    let [leader, follower, leaver] = trio.roles();
+    trio.write(leader, "old");
+    trio.run_ms(500);
     trio.add_spare(leader);
     let is_removal = move |packet: &Packet| packet.membership().is_some_and(|next| !next.includes(leaver));
     trio.hold(is_removal);

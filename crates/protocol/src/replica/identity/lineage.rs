@@ -37,7 +37,7 @@ impl MemberLog {
             voter == env.me || core.mates.live(voter, env).is_some_and(|it| it.ability == RejoinPhase::Proven)
         };
         let voters =
-            core.consensus.membership().voters.iter().map(|&voter| (voter, is_proven(voter))).collect();
+            core.consensus.membership().established_voters().map(|voter| (voter, is_proven(voter))).collect();
         let members = Members { incarnations: core.incarnations.to_save(), term, voters, next };
         proposals.push(&Command::NoteMembers(members.into()));
     }
