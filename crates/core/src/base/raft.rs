@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::extension::extension;
 use super::identity::history::{History, Prefix};
 use crate::{Index, MachineId, Start, Term};
 
@@ -35,7 +36,7 @@ pub struct Membership {
     pub ext: MembershipExt,
 }
 
-crate::extension! {
+extension! {
     pub struct MembershipExt for Membership {
         /// The two voters that are changing places, if the membership is a joint one. It needs format 11.
         1 => pub exchange: Option<Exchange>,
