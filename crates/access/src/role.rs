@@ -145,6 +145,7 @@ impl Role {
 
             (Role::Proxy(Grant { depots, .. }), Op::Admin(request)) => match codec::decode(request) {
                 Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
+                Ok(request) if request.is_confirmed_roster() => Ok(()),
                 Ok(AdminRequest::Naming(NamingRequest::ReportUnnamed(_))) => Ok(()),
                 Ok(AdminRequest::Tables(_)) => require(depots.is_none(), ONLY_DEFAULT),
                 Ok(

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use rightlink_client::{AdminConnection, Binding, CommandId, Credentials, Error, FailureKind};
-use rightlink_protocol::Unserved;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
+use rightlink_protocol::{Format, Unserved};
 use rightlink_wire::Address;
 
 /// Each takes a socket.
@@ -154,7 +154,8 @@ impl Fleet {
 
     /// The first roster to arrive. It may be that of a machine which left long ago, so nothing should be decided by it.
     pub async fn any_roster(&self) -> Result<Roster, NoRoster> {
-        self.roster_since(0).await
+        let patience = if self.may_wait.swap(false, Relaxed) { self.timeout } else { Duration::ZERO };
+        self.roster_from(&self.seeds, Instant::now() + patience).await
     }
 
     /// Returns the newest roster that the seeds or the members of the roster's group have. It waits for those that are frozen.
@@ -166,6 +167,27 @@ impl Fleet {
             let Some(newer) = self.roster_newer_than(&roster, asked).await else { return Ok(roster) };
             roster = newer;
         }
+    }
+
+    /// Returns a roster that has every change from before this call, and is no older than `known`.
+    ///
+    /// The roster's group confirms that. If it cannot, or the cluster is in an earlier format, the [newest](Fleet::newest_roster)
+    /// stands in, since a group without a majority makes no changes.
+    pub async fn current_roster(&self, known: &Roster) -> Result<Roster, NoRoster> {
+        let members = known.members_of(known.home()).iter().filter_map(|&id| known.address_of(id));
+        let asked = BTreeSet::from_iter(members.chain(self.seeds.iter().take(SEEDS_AT_ONCE)).cloned());
+        let asked = asked.into_iter().filter(|_| known.format() >= Format::V11);
+        let confirm = |address: Address| async move {
+            self.probe(&address, AdminRequest::confirmed_roster(known.home())).await
+        };
+        let mut replies = stream::iter(asked).map(confirm).buffer_unordered(AT_ONCE);
+        while let Some(reply) = replies.next().await {
+            if let Ok(AdminReply::Roster(roster)) = reply {
+                return Ok(*roster);
+            }
+        }
+        let newest = self.newest_roster().await?;
+        Ok(if newest.recency() < known.recency() { known.clone() } else { newest })
     }
 
     /// Returns the newest roster of these machines, if it is a later edition of `known`.
@@ -190,25 +212,13 @@ impl Fleet {
         self.newest_roster().await.is_ok_and(|roster| roster.has_removed_machine(status.machine))
     }
 
-    /// Returns the first roster to arrive that is of this edition or a later one, or else any.
-    pub async fn roster_since(&self, edition: u64) -> Result<Roster, NoRoster> {
-        let patience = if self.may_wait.swap(false, Relaxed) { self.timeout } else { Duration::ZERO };
-        self.roster_from(&self.seeds, edition, Instant::now() + patience).await
-    }
-
     /// Waits until one of these machines is up, or else for the timeout.
     pub async fn await_any(&self, addresses: &[Address]) {
-        let _ = self.roster_from(addresses, 0, Instant::now() + self.timeout).await;
+        let _ = self.roster_from(addresses, Instant::now() + self.timeout).await;
     }
 
-    /// Returns the first roster that one of these machines gives, and one from before `edition` only for want of another.
-    /// While all are down or starting, it asks until the deadline.
-    async fn roster_from(
-        &self,
-        addresses: &[Address],
-        edition: u64,
-        deadline: Instant,
-    ) -> Result<Roster, NoRoster> {
+    /// Returns the first roster that one of these machines gives. While all are down or starting, it asks until the deadline.
+    async fn roster_from(&self, addresses: &[Address], deadline: Instant) -> Result<Roster, NoRoster> {
         self.bind().await?;
         let ask = |address: Address| async move {
             let mut connection = self.connect(&address);
@@ -218,7 +228,6 @@ impl Fleet {
         loop {
             let mut replies = stream::iter(addresses.to_vec()).map(ask).buffer_unordered(SEEDS_AT_ONCE);
             let (mut failure, mut is_any_up) = (NoRoster::NoAddress, addresses.is_empty());
-            let mut older = None;
             while let Some((address, is_down, reply)) = replies.next().await {
                 is_any_up |=
                     !is_down && !matches!(reply, Err(Error::Refused { kind: Some(FailureKind::Busy), .. }));
@@ -226,17 +235,13 @@ impl Fleet {
                     Ok(AdminReply::Roster(roster)) if let Err(unserved) = roster.format().check_served() => {
                         NoRoster::TooOld(address, unserved)
                     }
-                    Ok(AdminReply::Roster(roster)) if roster.edition >= edition => return Ok(*roster),
-                    Ok(AdminReply::Roster(roster)) => {
-                        older = Some(*roster);
-                        continue;
-                    }
+                    Ok(AdminReply::Roster(roster)) => return Ok(*roster),
                     Ok(_) => NoRoster::NoCluster(address),
                     Err(error) => error.into(),
                 };
             }
             if is_any_up || Instant::now() + REDIAL_PAUSE >= deadline {
-                return older.ok_or(failure);
+                return Err(failure);
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
         }

@@ -29,6 +29,9 @@ pub struct Target {
     /// The table for which its clients are, unless that is the default one. `None` stands for all of them.
     #[arg(skip)]
     table: OnceLock<Option<Table>>,
+    /// They are loaded once, and then follow their files, which do not fit together while they are being renewed.
+    #[arg(skip)]
+    credentials: OnceLock<Credentials>,
     /// How long to keep trying each request, such as 500ms or 1m
     #[arg(long, global = true, value_name = "DURATION", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,
@@ -94,7 +97,13 @@ impl Target {
     }
 
     pub fn credentials(&self) -> Result<Option<Credentials>> {
-        Ok(self.tls_dir().map(Credentials::load).transpose()?)
+        let Some(dir) = self.tls_dir() else { return Ok(None) };
+        if let Some(loaded) = self.credentials.get() {
+            _ = loaded.refresh();
+            return Ok(Some(loaded.clone()));
+        }
+        let loaded = Credentials::load(dir)?;
+        Ok(Some(self.credentials.get_or_init(|| loaded).clone()))
     }
 
     pub async fn client(&self) -> Result<Client> {

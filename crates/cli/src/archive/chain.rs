@@ -104,7 +104,7 @@ impl Link {
     }
 
     pub(super) fn seal(&self, archive: &Archive) -> (Vec<u8>, u128) {
-        file::seal(
+        file::seal_guarded(
             CHAIN,
             &(
                 self,
@@ -117,6 +117,7 @@ impl Link {
                 &self.tables,
                 self.consistent_at,
             ),
+            Tables::are_guarded(&self.tables),
             archive.cipher.as_ref(),
         )
     }
@@ -142,6 +143,10 @@ pub struct Chain {
     pub(super) knows_its_end: bool,
     /// See [`Start::deletes`](super::Start::deletes).
     pub(super) deletes: Vec<(Fences, Revision)>,
+    /// Records of timed tables with earlier dates may have expired before the full copy read them.
+    pub(super) tables_expired_before: Option<TimeOfDay>,
+    /// Whether the full copy had an atomic table.
+    has_atomic_copy: bool,
     /// The full copy, or what pruning has made of it and the first links.
     pub base: Link,
     /// It has none if it is the full copy.
@@ -155,6 +160,13 @@ pub struct Chain {
 impl Chain {
     pub fn open(archive: &Archive) -> Result<Chain> {
         let manifest = archive.finished()?;
+        let archive = &archive.of_backup(&manifest);
+        let ended = manifest.start.as_ref().map(|start| start.ended);
+        let tables_expired_before = manifest
+            .tables
+            .as_ref()
+            .zip(ended)
+            .and_then(|(tables, ended)| tables.latest_horizon(&manifest.keys(), ended));
         let listing: BTreeSet<Name> = archive.names()?.iter().filter_map(|name| name.parse().ok()).collect();
         let noted = noted_link(archive, manifest.origin)?.unwrap_or(0);
         let listed = listing.iter().filter(|name| !matches!(name, Name::Part { .. })).map(|name| name.link());
@@ -165,6 +177,8 @@ impl Chain {
             lows: manifest.parts.iter().flatten().map(|part| part.fences.low.clone()).collect(),
             knows_its_end: manifest.start.is_some(),
             deletes: manifest.start.iter().flat_map(|start| start.deletes.clone()).collect(),
+            tables_expired_before,
+            has_atomic_copy: manifest.has_atomic_table(),
             base: Link::of(manifest),
             base_name: listing.iter().copied().rfind(|name| matches!(name, Name::OldBase(_))),
             last: listed.fold(noted, u64::max),
@@ -271,19 +285,40 @@ impl Chain {
         self.require_unpruned().map(|()| link)
     }
 
+    /// Returns the latest link that is `wanted`, or else the base. It passes over lost links, since the points before those can be restored.
+    pub fn latest_link(&self, is_wanted: impl Fn(&Link) -> bool) -> Result<Link> {
+        for name in (self.base.number + 1..=self.last).rev().map(Name::Link) {
+            match self.try_read(name) {
+                Ok(link) if is_wanted(&link) => return self.require_unpruned().map(|()| link),
+                Ok(_) | Err(Flaw::Missing | Flaw::Damaged | Flaw::Swapped) => {}
+                Err(flaw) => return Err(self.flawed(name, &flaw)),
+            }
+        }
+        self.require_unpruned().map(|()| self.base.clone())
+    }
+
+    /// Whether no increment up to this link has completed the atomic writes of which the full copy may have parts.
+    pub fn is_unclosed_at(&self, link: &Link) -> bool {
+        self.has_atomic_copy && link.consistent_at.is_none()
+    }
+
     fn require_unpruned(&self) -> Result {
         if self.was_pruned()? { Err(pruned_meanwhile()) } else { Ok(()) }
     }
 
-    /// Makes `base` follow the chain's own, and stand for all links up to its number.
-    pub fn rebase(&self, base: &Link) -> Result {
+    /// Makes `base` follow the chain's own, and stand for all links up to its number. It returns `false` if the `generation` of its
+    /// parts has been [abandoned](super::prune).
+    pub fn rebase(&self, base: &Link, generation: u64) -> Result<bool> {
         let ((file, checksum), link) = (base.seal(&self.archive), base.number);
         self.archive.write(&Name::Base { link, checksum }.to_string(), file)?;
+        if self.archive.read_note::<()>(&names::abandoned(generation))?.is_some() {
+            return Ok(false);
+        }
         let (name, successor) =
             (Name::Pruned(self.base.number), Successor { origin: base.origin, link, checksum });
         self.archive
             .write_note(&name.to_string(), &successor, Clash::Fail)?
-            .then_some(())
+            .then_some(true)
             .ok_or_else(pruned_meanwhile)
     }
 
@@ -299,6 +334,10 @@ impl Chain {
             }
         };
         let useless: Vec<_> = self.archive.names()?.into_iter().filter(is_useless).collect();
+        // Any time may have passed since the chain was opened, and the listing may be another backup's.
+        if self.archive.finished()?.origin != self.base.origin {
+            return Err(self.archive.has_other_writer());
+        }
         // Whoever committed the base may have been killed before that was durable.
         self.archive.sync()?;
         crew.work_offline(&useless, |name| self.archive.remove(name)).map(drop)
@@ -323,7 +362,7 @@ impl Chain {
                 reported,
                 exceptions,
                 revocations,
-                tables,
+                tables: Tables::read_from(&file, tables),
                 consistent_at,
                 ..link
             })

@@ -17,6 +17,9 @@ pub const FULL: u32 = 1;
 pub const CHAIN: u32 = 2;
 /// A whole file of another format, encrypted.
 const ENCRYPTED: u32 = 3;
+/// A whole file of another format, which releases up to `d796e2ab` must refuse. They would restore it without its tables, or prune
+/// it and drop what they do not know.
+const GUARDED: u32 = 4;
 /// No appendix has more fields.
 const MOST_LATER_FIELDS: usize = 32;
 
@@ -48,6 +51,7 @@ pub struct Unsealed {
     pub format: u32,
     /// That of the file as it is stored.
     pub checksum: u128,
+    pub is_guarded: bool,
     file: Vec<u8>,
 }
 
@@ -75,7 +79,20 @@ impl Unsealed {
 
 /// The file, and its checksum.
 pub fn seal<T: Serialize>(format: u32, value: &T, cipher: Option<&Cipher>) -> (Vec<u8>, u128) {
-    let (file, checksum) = wrap(format, |file| codec::encode_into(value, file));
+    seal_guarded(format, value, false, cipher)
+}
+
+/// Does the same, and keeps earlier releases from the file if it [`is_guarded`](GUARDED).
+pub fn seal_guarded<T: Serialize>(
+    format: u32,
+    value: &T,
+    is_guarded: bool,
+    cipher: Option<&Cipher>,
+) -> (Vec<u8>, u128) {
+    let (file, checksum) = match wrap(format, |file| codec::encode_into(value, file)) {
+        (file, _) if is_guarded => wrap(GUARDED, |outer| outer.extend(file)),
+        plain => plain,
+    };
     match cipher {
         Some(cipher) => wrap(ENCRYPTED, |outer| outer.extend(cipher.encrypt(file))),
         None => (file, checksum),
@@ -92,14 +109,20 @@ fn wrap(format: u32, add_value: impl FnOnce(&mut Vec<u8>)) -> (Vec<u8>, u128) {
 
 pub fn unseal(file: Vec<u8>, cipher: Option<&Cipher>) -> Result<Unsealed, Flaw> {
     let outer = unwrap(file)?;
-    match (outer.format, cipher) {
+    let plain = match (outer.format, cipher) {
         (ENCRYPTED, Some(cipher)) => {
             let inner = unwrap(cipher.decrypt(outer.value()).ok_or(Flaw::WrongKey)?)?;
-            Ok(Unsealed { checksum: outer.checksum, ..inner })
+            Unsealed { checksum: outer.checksum, ..inner }
         }
-        (ENCRYPTED, None) => Err(Flaw::NeedsKey),
-        (_, Some(_)) => Err(Flaw::Unencrypted),
-        (_, None) => Ok(outer),
+        (ENCRYPTED, None) => return Err(Flaw::NeedsKey),
+        (_, Some(_)) => return Err(Flaw::Unencrypted),
+        (_, None) => outer,
+    };
+    match plain.format {
+        GUARDED => {
+            Ok(Unsealed { checksum: plain.checksum, is_guarded: true, ..unwrap(plain.value().into())? })
+        }
+        _ => Ok(plain),
     }
 }
 
@@ -112,7 +135,7 @@ fn unwrap(file: Vec<u8>) -> Result<Unsealed, Flaw> {
         .and_then(|contents| contents.strip_prefix(MAGIC)?.first_chunk())
         .ok_or(Flaw::Damaged)?;
     match u32::from_be_bytes(*format) {
-        format @ FULL..=ENCRYPTED => Ok(Unsealed { format, checksum, file }),
+        format @ FULL..=GUARDED => Ok(Unsealed { format, checksum, is_guarded: false, file }),
         other => Err(Flaw::Format(other)),
     }
 }
@@ -130,7 +153,7 @@ impl fmt::Display for Flaw {
             Flaw::Misdescribed => write!(f, "does not hold what the manifest says: the manifest was altered"),
             Flaw::Format(found) => write!(
                 f,
-                "has format {found}, and this program reads formats up to {ENCRYPTED}. Use the release that wrote it, or a \
+                "has format {found}, and this program reads formats up to {GUARDED}. Use the release that wrote it, or a \
                  later one"
             ),
             Flaw::NeedsKey => write!(f, "is encrypted. Give its key with --key-file"),
@@ -165,8 +188,8 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_a_later_format_is_not_damage() {
-        let mut file = [&MAGIC[..], &(ENCRYPTED + 1).to_be_bytes()].concat();
+        let mut file = [&MAGIC[..], &(GUARDED + 1).to_be_bytes()].concat();
         file.extend(xxh3_128(&file).to_be_bytes());
-        assert!(matches!(unseal(file, None), Err(Flaw::Format(found)) if found == ENCRYPTED + 1));
+        assert!(matches!(unseal(file, None), Err(Flaw::Format(found)) if found == GUARDED + 1));
     }
 }

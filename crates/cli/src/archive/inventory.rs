@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Listed;
-use super::chain::{Chain, Point};
+use super::chain::{Chain, Link};
 use super::names::Name;
 use crate::crew::Crew;
 use crate::failure::Result;
@@ -16,8 +16,8 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// Returns the chain's latest point, or fails if a file that it needs is missing.
-    pub fn check(&mut self, chain: &Chain, crew: &Crew) -> Result<Point> {
+    /// Returns the chain's last link, or fails if a file that it needs is missing.
+    pub fn check(&mut self, chain: &Chain, crew: &Crew) -> Result<Link> {
         for link in chain.links(self.read_to.max(chain.base.number) + 1, None, crew)? {
             self.needed.extend(link.parts.iter().map(Listed::name).chain([Name::Link(link.number)]));
             self.read_to = link.number;
@@ -30,6 +30,6 @@ impl Inventory {
         let found = needed.filter(|name| !chain.listing.contains(name)).try_for_each(look_for);
         // The place may have gone back to an older copy, whose links have been made anew since.
         found.inspect_err(|_| *self = Inventory::default())?;
-        Ok(chain.link(chain.last)?.point)
+        chain.link(chain.last)
     }
 }

@@ -12,6 +12,16 @@ pub const SHARES: &str = "shares";
 /// The ending of a file that is still being written.
 pub const PARTIAL: &str = ".partial";
 
+/// Returns the name of the file which says that the prunes of this generation must not commit.
+pub fn abandoned(generation: u64) -> String {
+    format!("{generation:010}.abandoned")
+}
+
+/// Whether every backup may come to have a file of this name, or of the one that it is to get, although it is no file of the full copy.
+pub fn takes_label(name: &str) -> bool {
+    [".link", ".pruned", ".abandoned"].iter().any(|ending| intended(name).unwrap_or(name).ends_with(ending))
+}
+
 /// The name of a file of which a backup has many. Each has the number of the link for which it was written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {

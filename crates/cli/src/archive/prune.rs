@@ -2,27 +2,32 @@
 //!
 //! The new base is committed before anything is removed. So it may be interrupted, and may run beside any other command. See
 //! [`chain`](super::chain).
+//!
+//! Prunes of one *generation* give the same records the same names, so one that is repeated after a kill needs no more room. One that
+//! fails takes its parts back, which another may be about to commit. So it first abandons the generation, and then looks for a base. The
+//! other writes its base, and then looks whether the generation is abandoned. At least one of them sees the other, and gives way.
 
 use std::time::SystemTime;
 
-use rightlink_tree::{Fences, High};
+use rightlink_tree::{Fences, High, Point};
 
 use super::chain::{Chain, Link};
-use super::layers::divide_records;
+use super::draft::Draft;
+use super::layers::{divide_records, part_of};
+use super::names::{self, Name};
 use super::removals::{Causes, Reported, range_set};
+use super::store::Clash;
 use super::view::{Backup, Stack};
-use super::{Archive, PART_BYTES, Part};
+use super::{Archive, Listed, PART_BYTES, Part};
 use crate::crew::Crew;
-use crate::failure::Result;
+use crate::failure::{Exit, Result};
 use crate::progress::Progress;
 
 /// Returns how many links it merged.
 pub fn prune(archive: &Archive, before: SystemTime, crew: &Crew) -> Result<usize> {
     let rebase = |chain: &Chain| {
         let links = chain.links_until(Some(before), crew)?;
-        if !links.is_empty() {
-            chain.rebase(&merge(chain, &links, crew)?)?;
-        }
+        while !links.is_empty() && !try_rebase(chain, &links, crew)? {}
         Ok(links.len())
     };
     let mut merged = 0;
@@ -33,22 +38,59 @@ pub fn prune(archive: &Archive, before: SystemTime, crew: &Crew) -> Result<usize
     Ok(merged)
 }
 
+/// Merges these links into the base. It returns `false` if another prune has abandoned their generation.
+fn try_rebase(chain: &Chain, links: &[Link], crew: &Crew) -> Result<bool> {
+    let (archive, number, mut generation) = (&chain.archive, links[links.len() - 1].number, 1);
+    while archive.read_note::<()>(&names::abandoned(generation))?.is_some() {
+        generation += 1;
+    }
+    let draft = Draft::new(archive, number, generation);
+    let failure = match merge(chain, links, &draft, crew) {
+        Ok(base) => return chain.rebase(&base, generation),
+        Err(failure) => failure,
+    };
+    if !draft.is_empty() && !chain.was_pruned()? {
+        archive.write_note(&names::abandoned(generation), &(), Clash::Replace)?;
+        let is_base = |name: &String| matches!(name.parse(), Ok(Name::Base { link, .. }) if link == number);
+        if !archive.names()?.iter().any(is_base) && !chain.was_pruned()? {
+            draft.take_back()?;
+        }
+    }
+    Err(match failure.exit {
+        Exit::Negative => {
+            failure.and("A prune needs room for each part that it changes, up to a second full copy.")
+        }
+        _ => failure,
+    })
+}
+
 /// Returns the new base. The parts that the links do not change stay as they are.
-fn merge(chain: &Chain, links: &[Link], crew: &Crew) -> Result<Link> {
+fn merge(chain: &Chain, links: &[Link], draft: &Draft, crew: &Crew) -> Result<Link> {
     let stack = Stack::new(chain, links, chain.keys.clone(), crew)?;
     let (ranges, last) = (stack.ranges(), links.last().expect("there is a link to merge"));
     let progress = Progress::begin("Pruning", ranges.len() as u64);
+    // No later point has the tables that were dropped, and no delete can name what had expired in them.
+    let dropped = last.tables.as_ref().map(|tables| tables.catalogue.dropped_keys()).unwrap_or_default();
+    let is_dropped = |key: &[u8]| dropped.covers(Point::At(key));
+    let has_dropped = |listed: &Listed| {
+        let may_have = dropped.overlapping(&listed.entry.fences).next().is_some();
+        Result::Ok(may_have && chain.archive.part(listed)?.records().any(|(key, _)| is_dropped(key)))
+    };
     let merge_range = |range: &Fences| {
         let (parts, spared) = if let Ok(at) =
             chain.base.parts.binary_search_by(|part| part.entry.fences.low.cmp(&range.low))
             && chain.base.parts[at].entry.fences == *range
             && let Some(spared) = stack.as_in_base(range)?
+            && !has_dropped(&chain.base.parts[at])?
         {
             (vec![chain.base.parts[at].clone()], spared)
         } else {
-            let (whole, spared) = stack.merge(range)?;
-            let write = |part: &Part| chain.archive.write_part(last.number, part);
-            (split(whole).iter().map(write).collect::<Result<_>>()?, spared)
+            let (mut whole, spared) = stack.merge(range)?;
+            if dropped.overlapping(range).next().is_some() {
+                let kept = Vec::from_iter(whole.stored().filter(|record| !is_dropped(record.key)));
+                whole = part_of(&kept, range.clone(), whole.origin);
+            }
+            (split(whole).iter().map(|part| draft.write(part)).collect::<Result<_>>()?, spared)
         };
         progress.advance(1, parts.iter().map(|part| part.entry.records).sum());
         Ok((parts, spared))
@@ -58,7 +100,8 @@ fn merge(chain: &Chain, links: &[Link], crew: &Crew) -> Result<Link> {
     parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
     let causes = Causes { spared: range_set(spared.iter().flatten()).iter().collect(), ..Causes::default() };
     let reported = last.reported.clone().map(|reported| Reported { expired: Vec::new(), ..reported });
-    let revocations = chain.revocations_at(last.number);
+    let revocations =
+        links.iter().rfind(|link| link.revocations.is_known()).unwrap_or(&chain.base).revocations.clone();
     Ok(Link { parts, replaced: Vec::new(), causes, reported, revocations, ..last.clone() })
 }
 

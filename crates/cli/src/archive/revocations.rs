@@ -6,8 +6,8 @@ use rightlink_access::Credentials;
 use rightlink_protocol::roster::Roster;
 use serde::{Deserialize, Serialize};
 
-use super::chain::Chain;
 use super::view::Backup;
+use crate::failure::Result;
 
 /// It is empty in a backup of an earlier release, or of a cluster without TLS.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,22 +25,34 @@ impl Revocations {
             names: roster.settings.revoked.clone(),
         })
     }
-}
 
-impl Backup {
-    /// Returns the names that were revoked at its latest point, if they are of an authority that `credentials` trusts.
-    pub fn revoked_names(&self, credentials: &Credentials) -> BTreeSet<String> {
-        let trusted = credentials.authority_digests();
-        let lists = self.0.iter().map(|chain| chain.revocations_at(chain.last));
-        lists.filter(|list| !list.authorities.is_disjoint(&trusted)).flat_map(|list| list.names).collect()
+    /// Whether it says which names were revoked. A link that an earlier release has added does not.
+    pub(super) fn is_known(&self) -> bool {
+        !self.authorities.is_empty()
     }
 }
 
-impl Chain {
-    /// Returns the latest list up to the link with this number. An earlier point can be restored although later links are
-    /// lost, and those that an earlier release has added have no list.
-    pub(super) fn revocations_at(&self, number: u64) -> Revocations {
-        let links = (self.base.number..=number).rev().filter_map(|number| self.link(number).ok());
-        links.map(|link| link.revocations).find(|list| !list.authorities.is_empty()).unwrap_or_default()
+/// What a backup says of revoked names at its latest point, to a holder of some credentials.
+#[derive(Default)]
+pub struct Revoked {
+    /// Those of an authority that the holder trusts.
+    pub names: BTreeSet<String>,
+    pub of_other_authority: BTreeSet<String>,
+    /// Whether it has a list at all.
+    pub is_known: bool,
+}
+
+impl Backup {
+    pub fn revoked(&self, credentials: &Credentials) -> Result<Revoked> {
+        let (trusted, mut all) = (credentials.authority_digests(), Revoked::default());
+        for chain in &self.0 {
+            let list = chain.latest_link(|link| link.revocations.is_known())?.revocations;
+            all.is_known |= list.is_known();
+            match list.authorities.is_disjoint(&trusted) {
+                true => all.of_other_authority.extend(list.names),
+                false => all.names.extend(list.names),
+            }
+        }
+        Ok(all)
     }
 }

@@ -1,6 +1,9 @@
 //! Adding links to a chain.
 
+use std::time::UNIX_EPOCH;
+
 use super::chain::{Chain, Link};
+use super::draft::Draft;
 use super::file::Flaw;
 use super::names::{LATEST, Name};
 use super::store::Clash;
@@ -30,9 +33,20 @@ impl Tip {
         if !parts.is_empty() && !self.is_in_place()? {
             return Ok(false);
         }
-        link.parts = crew.work_offline(parts, |part| archive.write_part(link.number, part))?;
+        // No two attempts end in the same nanosecond.
+        let salt = link.point.ended.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
+        let draft = Draft::new(&archive, link.number, salt);
+        let written = crew.work_offline(parts, |part| draft.write(part));
+        match written.and_then(|parts| Ok(self.is_in_place()?.then_some(parts))) {
+            Ok(Some(parts)) => link.parts = parts,
+            other => {
+                _ = draft.take_back();
+                return other.map(|_| false);
+            }
+        }
         link.parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
-        if !self.is_in_place()? || !archive.commit(&name, link.seal(&archive).0, Clash::Fail)? {
+        if !archive.commit(&name, link.seal(&archive).0, Clash::Fail)? {
+            _ = draft.take_back();
             return Ok(false);
         }
         // Any time may have passed since the last look.

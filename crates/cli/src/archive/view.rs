@@ -7,8 +7,7 @@ use std::time::{Duration, SystemTime};
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, RangeSet, Revision};
-use rightlink_wire::Lineage;
-use rightlink_wire::split_timed;
+use rightlink_wire::{Lineage, TABLES_START, is_reserved, split_timed};
 
 use super::chain::{Chain, Link, Point};
 use super::layers::{self, Layer, Section};
@@ -168,7 +167,7 @@ impl Stack {
         Ok(Stack {
             origin,
             keys,
-            claim: Claim::of(last),
+            claim: Claim::of(chain, last),
             cursor: Cursor::decode(&last.cursor).ok(),
             tables: [&chain.base, last].into_iter().filter_map(|link| link.tables.clone()).collect(),
             layers,
@@ -232,6 +231,8 @@ impl Stack {
 pub struct Claim {
     pub point: Point,
     exceptions: Exceptions,
+    /// See [`Chain::tables_expired_before`].
+    tables_expired_before: Option<TimeOfDay>,
     /// All its records are those of one moment.
     pub is_consistent: bool,
     pub may_have_part_of_atomic_write: bool,
@@ -240,13 +241,14 @@ pub struct Claim {
 }
 
 impl Claim {
-    pub fn of(link: &Link) -> Claim {
+    pub fn of(chain: &Chain, link: &Link) -> Claim {
         let inexact = Exceptions { dated_before: link.expired_before(), has_given_up: false };
         let is_consistent = link.consistent_at == Some(link.point.ended);
         let has_atomic_table = link.tables.as_ref().is_some_and(|tables| tables.catalogue.has_atomic());
         Claim {
             point: link.point,
             exceptions: link.exceptions.unwrap_or(inexact),
+            tables_expired_before: chain.tables_expired_before,
             is_consistent,
             consistent_at: link.consistent_at,
             may_have_part_of_atomic_write: has_atomic_table && !is_consistent,
@@ -268,7 +270,15 @@ impl Claim {
         // No partition lies in two shares.
         let may_have_part_of_atomic_write =
             self.may_have_part_of_atomic_write || other.may_have_part_of_atomic_write;
-        Claim { point, exceptions, is_consistent: false, consistent_at: None, may_have_part_of_atomic_write }
+        let tables_expired_before = self.tables_expired_before.max(other.tables_expired_before);
+        Claim {
+            point,
+            exceptions,
+            tables_expired_before,
+            is_consistent: false,
+            consistent_at: None,
+            may_have_part_of_atomic_write,
+        }
     }
 }
 
@@ -285,9 +295,16 @@ impl fmt::Display for Claim {
         if self.exceptions.has_given_up {
             write!(f, " Leaves that were given up are as the last increment before that found them.")?;
         }
-        self.exceptions.dated_before.map_or(Ok(()), |horizon| {
-            let horizon = show_time(SystemTime::UNIX_EPOCH + horizon.since_1970() + Duration::from_secs(1));
-            write!(f, " The exception is scans dated before {horizon}, which are as the last increment before their expiry found them.")
+        let show =
+            |date: TimeOfDay| show_time(SystemTime::UNIX_EPOCH + date.since_1970() + Duration::from_secs(1));
+        if let Some(horizon) = self.exceptions.dated_before.map(show) {
+            write!(
+                f,
+                " The exception is scans dated before {horizon}, which are as the last increment before their expiry found them."
+            )?;
+        }
+        self.tables_expired_before.map(show).map_or(Ok(()), |horizon| {
+            write!(f, " In tables with a retention, the exception is records dated before {horizon}, which may have expired before the full copy.")
         })
     }
 }
@@ -388,6 +405,19 @@ impl View {
 
     fn stack_of(&self, range: &Fences) -> &Stack {
         self.0.iter().find(|stack| stack.keys.encloses(range)).expect("a range lies in one share")
+    }
+
+    /// Returns those of the tables' keys that its maker never asked about. The cluster has answered for them as it does to a reader of the
+    /// default table.
+    pub(super) fn unread_keys(&self) -> Vec<Fences> {
+        let cursors = self.0.iter().filter(|stack| !stack.is_of_remains()).flat_map(|stack| &stack.cursor);
+        let places = cursors.flat_map(|cursor| cursor.places(cursor.range()));
+        let unread = places.filter(|(keys, since)| *since == Revision::OF_FORMAT_7 && is_reserved(&keys.low));
+        let covered = range_set(&self.ranges());
+        let of_tables = unread.filter_map(|(keys, _)| keys.intersect(&Fences::new(TABLES_START, None)));
+        of_tables
+            .flat_map(|keys| Vec::from_iter(covered.overlapping(&keys).filter_map(|it| it.intersect(&keys))))
+            .collect()
     }
 
     /// It has none if no share has any of its keys.

@@ -32,7 +32,7 @@ impl Job {
         Job { child: child.unwrap(), stderr }
     }
 
-    fn signal(&self, signal: Signal) {
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
@@ -42,8 +42,12 @@ impl Job {
         said
     }
 
+    pub fn is_running(&mut self) -> bool {
+        self.child.try_wait().unwrap().is_none()
+    }
+
     pub fn assert_running(&mut self) {
-        assert!(self.child.try_wait().unwrap().is_none(), "{}", self.said());
+        assert!(self.is_running(), "{}", self.said());
     }
 
     /// Waits until it has said this, and fails if it ends first.
@@ -53,6 +57,11 @@ impl Job {
             self.said().contains(words)
         })
         .await;
+    }
+
+    /// Waits for its end, and returns its exit code and what it said.
+    pub fn ends(mut self) -> (Option<i32>, String) {
+        (self.child.wait().unwrap().code(), self.said())
     }
 
     #[track_caller]
@@ -71,6 +80,12 @@ impl Drop for Job {
 pub fn parts_in(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|extension| extension == "part")).collect()
+}
+
+/// Returns the file of the link with this number, if the backup has it.
+pub fn link_in(dir: &Path, number: u64) -> Option<PathBuf> {
+    let mut paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.find(|path| path.to_string_lossy().ends_with(&format!("{number:010}.link")))
 }
 
 pub fn scans(count: u32) -> Records {

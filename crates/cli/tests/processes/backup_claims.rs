@@ -8,7 +8,7 @@ use rightlink_protocol::audit::Announcement;
 use rightlink_tree::Fences;
 use tempfile::TempDir;
 
-use crate::backup::{Job, SMALL_NODES, fill, parts_in, scans};
+use crate::backup::{Job, SMALL_NODES, fill, link_in, parts_in, scans};
 use crate::backup_links::now;
 use crate::support::*;
 
@@ -146,7 +146,7 @@ async fn the_points_before_a_lost_link_can_be_restored() {
         cluster.run(&format!("put {key} v")).succeeds();
         cluster.run(&format!("backup {path} --incremental")).succeeds();
     }
-    fs::remove_file(format!("{path}/0000000002.link")).unwrap();
+    fs::remove_file(link_in(Path::new(&path), 2).unwrap()).unwrap();
     let target = Cluster::up(1, "");
     let said = target.run(&format!("restore {path}")).fails(2, "2.link is missing").stderr;
     let advice = said.split('`').nth(1).expect(&said);

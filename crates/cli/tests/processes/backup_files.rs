@@ -93,8 +93,7 @@ fn a_resumed_backup_has_all_that_was_acknowledged_before_its_last_run() {
 fn a_resumed_backup_that_stops_before_its_increment_is_finished_by_the_same_command() {
     let (cluster, path) = interrupted_backup();
     cluster.run(&format!("backup {path}")).succeeds();
-    for name in
-        names_in(path.as_ref()).iter().filter(|name| name.starts_with("0000000001") || *name == "latest")
+    for name in names_in(path.as_ref()).iter().filter(|name| name.contains("0000000001") || *name == "latest")
     {
         fs::remove_file(format!("{path}/{name}")).unwrap();
     }

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use rightlink_client::ScanKey;
-use rightlink_tree::GroupId;
+use rightlink_client::{ScanKey, Until, Update};
+use rightlink_tree::{Fences, GroupId};
 
 use crate::backup::{SMALL_NODES, fill};
 use crate::support::*;
@@ -248,4 +248,28 @@ async fn an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_
     site.cluster.run(&format!("delete --from {SCAN} --to {SCAN}q --yes")).succeeds();
     site.flood(900_000_000_000_000).await;
     site.assert_refused().await;
+}
+
+/// Bug 724.
+#[tokio::test]
+async fn a_delete_that_is_repeated_after_a_snapshot_does_not_hide_the_first() {
+    for delete in [format!("delete {SCAN}"), "delete --from 7 --to 8 --yes".into()] {
+        let site = Site::new(Cluster::up(1, ""));
+        site.expire(WITNESS).await;
+        let cursor = site.cluster.client().await.with_all_tables().present_cursor(&[], None).await.unwrap();
+        site.cluster.run(&delete).succeeds();
+        // A leader also keeps its latest changes in memory.
+        site.cluster.local.kill(&[0]).unwrap();
+        site.cluster.local_command("up").succeeds();
+        let client = site.cluster.client().await.with_all_tables();
+        let client = client.at_own_snapshot(&Fences::all()).await.unwrap();
+        site.cluster.run(&delete).succeeds();
+        let (mut feed, mut deleted) =
+            (client.changes(&[], None, Some(&cursor), Until::CaughtUp).unwrap(), Vec::new());
+        while let Some(Update::Page(page)) = feed.next_update().await.unwrap() {
+            deleted.extend(page.removals.unwrap().deleted);
+        }
+        let scan = ScanKey::new(7, 978_307_200_000_000, "p").encode();
+        assert!(deleted.iter().any(|keys| keys.contains(&scan)), "{deleted:?}");
+    }
 }

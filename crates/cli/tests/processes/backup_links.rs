@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rightlink_client::{Client, ScanKey};
 use tempfile::TempDir;
 
-use crate::backup::{Job, SMALL_NODES, fill, scans};
+use crate::backup::{Job, SMALL_NODES, fill, link_in, scans};
 use crate::support::*;
 
 pub fn now() -> String {
@@ -70,16 +70,17 @@ async fn every_point_restores_exactly_until_it_is_pruned_and_a_flawed_link_chang
     let writes = cluster.counter("writes");
     let part =
         files_in(dir).into_iter().map(|(name, _)| name).find(|name| name.starts_with("0000000002-")).unwrap();
-    let other_link = fs::read(dir.join("0000000001.link")).unwrap();
+    let link = |number| link_in(dir, number).unwrap();
+    let other_link = fs::read(link(1)).unwrap();
     let flaws = [
-        ("0000000002.link", None, "0000000002.link is missing"),
-        ("0000000004.link", None, "0000000004.link is missing"),
-        ("0000000002.link", Some(other_link), "was swapped"),
-        (&part, None, "is missing"),
-        (&part, Some(b"rubbish".to_vec()), "is damaged"),
+        (link(2), None, "0000000002.link is missing"),
+        (link(4), None, "0000000004.link is missing"),
+        (link(2), Some(other_link), "was swapped"),
+        (dir.join(&part), None, "is missing"),
+        (dir.join(&part), Some(b"rubbish".to_vec()), "is damaged"),
     ];
-    for (name, contents, complaint) in flaws {
-        let (file, sound) = (dir.join(name), fs::read(dir.join(name)).unwrap());
+    for (file, contents, complaint) in flaws {
+        let sound = fs::read(&file).unwrap();
         contents.map_or_else(|| fs::remove_file(&file), |contents| fs::write(&file, contents)).unwrap();
         rightlink(&format!("backup --verify {path}")).fails(1, complaint);
         cluster.run(&format!("restore {path} --merge")).fails(2, complaint).fails(2, "Nothing was changed");
@@ -97,7 +98,7 @@ async fn every_point_restores_exactly_until_it_is_pruned_and_a_flawed_link_chang
             .succeeds()
             .contains("Pruned 2 links")
     );
-    assert!(!dir.join("0000000002.link").exists() && !dir.join(&part).exists());
+    assert!(link_in(dir, 2).is_none() && !dir.join(&part).exists());
     cluster.run(&format!("restore {path} --merge --at {}", points[1].0)).fails(2, "does not go back so far");
     assert_restores(&cluster, &[format!("{path} --at {}", points[2].0)], &points[2].1).await;
     assert_restores(&cluster, &[path.to_string()], &records).await;

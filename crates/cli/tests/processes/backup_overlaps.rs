@@ -366,3 +366,60 @@ async fn a_late_note_of_the_last_link_does_not_harm_the_next_backup_in_its_place
     site.run("backup --incremental").succeeds();
     site.assert_restores().await;
 }
+
+/// Bug 721.
+#[tokio::test]
+async fn a_prune_that_was_paused_does_no_harm_to_a_new_backup_in_its_place() {
+    // It is paused as it removes files, and as it commits, before it has listed them.
+    for request in ["slow POST", "slow PUT .pruned"] {
+        let (mut site, _) = Site::with_links().await;
+        let hold = site.bucket.trap(request, Fault::Hold, ALL);
+        let prune = site.start("slow", &format!("backup --prune-before {} --parallel 200", now()));
+        hold.sprung().await;
+        site.bucket.remove("");
+        for depot in 1..=4 {
+            site.add(depot).await;
+            site.run("backup --incremental").succeeds();
+        }
+        drop(hold);
+        prune.ends();
+        site.assert_restores().await;
+    }
+}
+
+/// Bug 734.
+#[tokio::test]
+async fn a_prune_or_an_increment_that_cannot_write_a_part_takes_back_the_others() {
+    let (site, _) = Site::with_links().await;
+    let large: Records = (0..50).map(|_| (key(3), Bytes::from(vec![0; 60_000]))).collect();
+    put_all(&site.cluster.client().await, &large).await;
+    let before = site.bucket.count(".part");
+    for words in [format!("backup --prune-before {}", now()), "backup --incremental".into()] {
+        // One part is written, and the next is refused.
+        let first = site.bucket.trap("PUT .part", Fault::Hold, 1);
+        let _rest = site.bucket.trap("PUT .part", Fault::Status(403), ALL);
+        let job = site.start("job", &format!("{words} --parallel 1"));
+        first.sprung().await;
+        drop(first);
+        assert_eq!((job.ends().0, site.bucket.count(".part")), (Some(1), before));
+    }
+}
+
+/// Bug 734.
+#[tokio::test]
+async fn a_prune_commits_no_part_that_another_has_taken_back() {
+    let (site, _) = Site::with_links().await;
+    let words = format!("backup --prune-before {} --parallel 1", now());
+    let hold = site.bucket.trap("lucky PUT .base", Fault::Hold, ALL);
+    let lucky = site.start("lucky", &words);
+    hold.sprung().await;
+    let first = site.bucket.trap("unlucky PUT .part", Fault::Hold, 1);
+    let _rest = site.bucket.trap("unlucky PUT .part", Fault::Status(403), ALL);
+    let unlucky = site.start("unlucky", &words);
+    first.sprung().await;
+    drop(first);
+    assert_eq!(unlucky.ends().0, Some(1));
+    drop(hold);
+    lucky.succeeds();
+    site.assert_restores().await;
+}

@@ -15,6 +15,7 @@ mod backup_losses;
 mod backup_outages;
 mod backup_overlaps;
 mod backup_s3;
+mod backup_tables;
 mod bad_input;
 mod balance;
 mod browsers;

@@ -301,8 +301,10 @@ impl AdminRequest {
             Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
         ) || matches!(
             self,
-            AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
-                | AdminRequest::AwaitQuorum(_)
+            AdminRequest::Recover(RecoveryRequest::Live(
+                _,
+                GroupRequest::List(Listing::Extents(..) | Listing::Roster)
+            )) | AdminRequest::AwaitQuorum(_)
                 | AdminRequest::Shards
                 | AdminRequest::Tables(_)
                 | AdminRequest::RosterFor(_)
@@ -347,6 +349,15 @@ impl AdminRequest {
             self,
             AdminRequest::Roster | AdminRequest::Status | AdminRequest::Recover(RecoveryRequest::Fork(_))
         )
+    }
+
+    /// A linearizable read of the roster, which any machine passes on to the roster's group. Needs format 11.
+    pub fn confirmed_roster(home: GroupId) -> AdminRequest {
+        AdminRequest::Recover(RecoveryRequest::Live(home, GroupRequest::List(Listing::Roster)))
+    }
+
+    pub fn is_confirmed_roster(&self) -> bool {
+        matches!(self, AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Roster))))
     }
 
     /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.

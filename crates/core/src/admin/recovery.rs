@@ -242,6 +242,8 @@ pub enum Listing {
     Leaves(Fences),
     /// A [`MergePage`]. Needs format 10.
     ForMerge { keys: Fences, with_records: bool },
+    /// The roster, of the group that keeps it. Needs format 11.
+    Roster,
 }
 
 /// A leaf, or a part of one, as some replica last had it.

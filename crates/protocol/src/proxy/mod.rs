@@ -402,18 +402,20 @@ fn suits_any_machine(request: &[u8]) -> bool {
     use AdminRequest::{
         Announce, PlaceHold, RaiseRevisionBase, RaiseRevisions, Revocations, Roster, Scatter,
     };
-    matches!(
-        codec::decode(request),
-        Ok(Roster
-            | Revocations { .. }
-            | AdminRequest::Tables(_)
-            | Scatter(_)
-            | AdminRequest::PlaceEdges(_)
-            | Announce { .. }
-            | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }
-            | PlaceHold { .. }
-            | RaiseRevisions { past: rightlink_wire::Revision::NONE, .. })
-    )
+    let request = codec::decode(request);
+    request.as_ref().is_ok_and(AdminRequest::is_confirmed_roster)
+        || matches!(
+            request,
+            Ok(Roster
+                | Revocations { .. }
+                | AdminRequest::Tables(_)
+                | Scatter(_)
+                | AdminRequest::PlaceEdges(_)
+                | Announce { .. }
+                | RaiseRevisionBase { past: rightlink_wire::Revision::NONE, .. }
+                | PlaceHold { .. }
+                | RaiseRevisions { past: rightlink_wire::Revision::NONE, .. })
+        )
 }
 
 /// Sums up an operation's attempts as the failure of one, which is what the client takes its request for.

@@ -62,7 +62,11 @@ impl Shared {
     /// Waits for a command's first turn, and returns the archive as it sees it. Without a command, requests are served at once, and never fail.
     pub fn archive(self: &Arc<Shared>, command: Option<usize>) -> Archive {
         command.into_iter().for_each(|command| drop(self.await_turn(self.state(), (0, command))));
-        Archive { store: Arc::new(Handle { shared: self.clone(), command }), cipher: None }
+        Archive {
+            store: Arc::new(Handle { shared: self.clone(), command }),
+            cipher: None,
+            label: String::new(),
+        }
     }
 
     /// Lets a command that was killed be run again.

@@ -1,6 +1,7 @@
 //! Copying one range of keys from the cluster into the parts of a backup.
 
 use std::cell::RefCell;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use rightlink_census::{Census, Fleet};
@@ -9,6 +10,7 @@ use rightlink_protocol::client::feed::Cursor;
 use rightlink_tree::{Fences, High, Key, Point, RangeSet, Revision, RowsBuilder};
 use rightlink_wire::ChangePage;
 
+use super::catalogue;
 use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part, Reading};
 use crate::crew::Crew;
 use crate::divide::{self, Extents};
@@ -31,6 +33,8 @@ pub struct Copier<'a> {
     pub served: Option<&'a Served>,
     /// The place in the change feed from which the backup goes on.
     pub cursor: &'a Cursor,
+    /// The number of the newest table of which a record has been read.
+    pub last_table: AtomicU32,
 }
 
 /// Which keys each group had when the cluster was last asked. Only those of a group that is down are left out unasked.
@@ -91,6 +95,8 @@ impl Copier<'_> {
             let Some(page) = self.read_page(client, &scan, feed).await? else {
                 break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
             };
+            catalogue::require_all_tables(&page)?;
+            self.last_table.fetch_max(catalogue::last_table_in(&page), Relaxed);
             let last_delete = page.removals.as_ref().map(|it| it.last_delete.min(page.next_revision));
             reading.is_reported &= last_delete.is_some();
             let keys = page.covered(&Fences::new(&scan.from, scan.to.as_deref()));

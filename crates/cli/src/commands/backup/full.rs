@@ -6,17 +6,19 @@
 //! With `--partial`, keys that the cluster refuses are left out, and the manifest's parts then have gaps.
 
 use std::collections::BTreeSet;
-use std::time::SystemTime;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Instant, SystemTime};
 
 use rightlink_census::Census;
 use rightlink_protocol::Format;
+use rightlink_protocol::roster::Roster;
 use rightlink_tree::{Fences, Key};
 
-use super::contents;
 use super::copy::{Copied, Copier, Served};
 use super::follow::INTERVAL;
 use super::hold::Hold;
-use super::links::{decode, explain};
+use super::links::{RETRY_PAUSE, decode, explain};
+use super::{catalogue, contents};
 use crate::archive::removals::{Exceptions, Reported};
 use crate::archive::revocations::Revocations;
 use crate::archive::shares::Slot;
@@ -115,14 +117,13 @@ impl FullCopy<'_> {
         }
         let retention = roster.settings.retention.as_ref().map(|retention| retention.span);
         let origin = Origin { cluster: roster.cluster, began: SystemTime::now(), retention };
-        let revocations = Revocations::of(roster, self.target.credentials()?.as_ref());
         let begun = self.present_cursor(origin).and_then(|cursor| {
             let start = Start::new(keys.clone(), cursor, origin.began, self.slot.division());
             let exceptions = (roster.format() >= Format::V10).then(Exceptions::default);
             archive.write_manifest(&Manifest {
                 origin,
                 parts: None,
-                start: Some(Start { exceptions, revocations, ..start }),
+                start: Some(Start { exceptions, ..start }),
                 tables: None,
             })
         });
@@ -158,9 +159,8 @@ impl FullCopy<'_> {
         if !is_whole || !(was_resumed || manifest.has_atomic_table()) {
             return Ok(false);
         }
-        let last = Tip::open(&self.slot.archive)?.link;
-        Ok(last.point.complete_to == origin.began
-            || (manifest.has_atomic_table() && last.consistent_at.is_none()))
+        let Tip { chain, link: last, .. } = Tip::open(&self.slot.archive)?;
+        Ok(last.point.complete_to == origin.began || chain.is_unclosed_at(&last))
     }
 
     fn present_cursor(&self, origin: Origin) -> Result<Vec<u8>> {
@@ -194,25 +194,24 @@ impl FullCopy<'_> {
                 Ok(())
             })?;
         }
-        let copier = Copier { archive, origin, crew, progress, served, cursor };
+        let copier = Copier { archive, origin, crew, progress, served, cursor, last_table: 0.into() };
         for (part, reading) in
             crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat()
         {
             parts.push(part);
             readings.push(reading);
         }
+        let last_table = copier.last_table.load(Relaxed);
         drop(copier);
         parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
         assert!(
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let start = manifest.start.map(|start| conclude(start, &readings, origin)).transpose()?;
-        let roster =
-            block_on(async { Ok(self.target.fleet()?.roster_since(self.census.roster.edition).await.ok()) })?;
-        let tables = Tables::of(
-            roster.iter().chain([&self.census.roster]).max_by_key(|it| it.edition).expect("there is one"),
-        );
+        let roster = block_on(self.current_roster(last_table))?;
+        let revocations = Revocations::of(&roster, self.target.credentials()?.as_ref());
+        let start = manifest.start.map(|start| conclude(Start { revocations, ..start }, &readings, origin));
+        let (start, tables) = (start.transpose()?, Tables::of(&roster));
         let parts = archive
             .write_manifest(&Manifest { origin, parts: Some(parts), start, tables })?
             .parts
@@ -224,6 +223,17 @@ impl FullCopy<'_> {
             unused.into_iter().for_each(|checksum| _ = archive.remove_part(checksum));
         }
         Ok(parts)
+    }
+
+    /// Does as [`catalogue::current`], through an outage.
+    async fn current_roster(&self, last_table: u32) -> Result<Roster> {
+        let (fleet, give_up_at) = (self.target.fleet()?, Instant::now() + self.crew.patience());
+        loop {
+            match catalogue::current(&fleet, &self.census.roster, last_table).await {
+                Err(_) if Instant::now() < give_up_at => tokio::time::sleep(RETRY_PAUSE).await,
+                roster => return roster,
+            }
+        }
     }
 }
 

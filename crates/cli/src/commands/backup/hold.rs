@@ -10,6 +10,7 @@ use rightlink_protocol::Format;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::{Place, Roster};
 use rightlink_tree::Fences;
+use rightlink_wire::index_keys;
 
 use crate::archive::{Origin, show_time};
 use crate::output::note;
@@ -89,6 +90,11 @@ impl Hold {
     }
 
     async fn place(&mut self, place: Place, client: &Client, roster: &Roster) -> bool {
+        // An earlier release may have made a share of the parcel index alone. It has nothing to wait for, and would never get further.
+        if index_keys().encloses(&self.keys) {
+            self.release(client).await;
+            return false;
+        }
         let placed = client.place_hold(&self.name, Some(place)).await;
         let was_listed = std::mem::replace(&mut self.was_listed, roster.hold(&self.name).is_some());
         match (&placed, std::mem::replace(&mut self.has_failed, placed.is_err())) {

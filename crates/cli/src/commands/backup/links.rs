@@ -8,7 +8,6 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use rightlink_access::Credentials;
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Reason, ScanKey, Until, Update};
 use rightlink_protocol::Format;
@@ -20,7 +19,7 @@ use rightlink_wire::ChangePage;
 use super::follow::INTERVAL;
 use super::headway::Headway;
 use super::hold::Hold;
-use super::reported;
+use super::{catalogue, reported};
 use crate::archive::Archive;
 use crate::archive::chain::{Link, Point};
 use crate::archive::layers::{LINK_PART_BYTES, divide_records};
@@ -38,9 +37,11 @@ use crate::target::Target;
 
 /// A link ends with the page that reaches this size.
 const LINK_BYTES: usize = 128 << 20;
-const RETRY_PAUSE: Duration = Duration::from_millis(500);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A refusal comes only after a timeout. The keys that follow the first have at least this long to be answered.
 const GRACE: Duration = Duration::from_secs(1);
+/// After so many snapshots during whose opening a table was made or dropped, a pass does without.
+const SNAPSHOT_ATTEMPTS: usize = 8;
 const ACCEPTED_LOSS: &str =
     "the cluster has accepted a loss since, and the backup may have writes that it lacks";
 const FORGOTTEN: &str = "the cluster has forgotten changes that it lacks. Either scans have expired while it had no hold in force, or \
@@ -82,7 +83,10 @@ pub struct Linker<'a> {
     headway: Option<Headway>,
     /// The latest that it has seen.
     roster: Roster,
-    credentials: Option<Credentials>,
+    /// Whether it only ends a full copy, which need not have what expires meanwhile.
+    pub ends_copy: bool,
+    /// Whether that has expired since the last link.
+    has_missed_expired: bool,
     hold: Hold,
     /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
     has_asked_for_hold: bool,
@@ -117,7 +121,8 @@ impl<'a> Linker<'a> {
                 held_back: Vec::new(),
                 headway: None,
                 roster: census.roster.clone(),
-                credentials: target.credentials()?,
+                ends_copy: false,
+                has_missed_expired: false,
                 hold,
                 has_asked_for_hold: false,
                 becomes_exact: false,
@@ -142,7 +147,7 @@ impl<'a> Linker<'a> {
     }
 
     pub fn claim(&self) -> Claim {
-        Claim::of(&self.tip.link)
+        Claim::of(&self.tip.chain, &self.tip.link)
     }
 
     /// Makes passes until one is whole, or until an outage has kept them from getting further for too long. It moves the backup's hold
@@ -203,13 +208,9 @@ impl<'a> Linker<'a> {
         progress: Option<&Progress>,
     ) -> std::result::Result<Pass, Stop> {
         self.take_place()?;
-        self.find_machines().await.map_err(Stop::ForGood)?;
         self.becomes_exact = self.has_asked_for_hold;
         let began = SystemTime::now();
-        if self.roster.format() >= Format::V10
-            && self.held_back.is_empty()
-            && let Ok(at_snapshot) = client.at_own_snapshot(&self.tip.chain.keys).await
-        {
+        if let Some(at_snapshot) = self.open_snapshot(client).await? {
             match self.read(&at_snapshot, began, true, progress).await {
                 Err(Stop::ForGood(Failure { why: Reason::SnapshotTooOld | Reason::SnapshotGap, .. })) => {}
                 Ok(Pass::Whole) => {
@@ -220,6 +221,25 @@ impl<'a> Linker<'a> {
             }
         }
         self.read(client, began, false, progress).await
+    }
+
+    /// Returns a client that reads at a new snapshot, if there can be one. Its roster then has the tables of that snapshot, since it has
+    /// those of an earlier roster and was read afterwards.
+    async fn open_snapshot(&mut self, client: &Client) -> std::result::Result<Option<Client>, Stop> {
+        if self.roster.format() < Format::V10 || !self.held_back.is_empty() {
+            return Ok(None);
+        }
+        for _ in 0..SNAPSHOT_ATTEMPTS {
+            let Ok(at_snapshot) = client.at_own_snapshot(&self.tip.chain.keys).await else { break };
+            let Ok(roster) = catalogue::current(&self.fleet, &self.roster, 0).await else { break };
+            let is_unchanged = catalogue::is_unchanged(&self.roster, &roster);
+            self.take_roster(roster)?;
+            if is_unchanged {
+                return Ok(Some(at_snapshot));
+            }
+            at_snapshot.release_own_snapshot().await;
+        }
+        Ok(None)
     }
 
     /// Reads and stores the changes of a pass.
@@ -254,8 +274,15 @@ impl<'a> Linker<'a> {
                     continue;
                 }
             };
+            if let Err(failure) = catalogue::require_all_tables(&page) {
+                return Ok(Pass::Refused(failure));
+            }
             let is_exact = self.tip.link.exceptions.is_some();
+            let ends_copy = self.ends_copy || self.tip.chain.is_unclosed_at(&self.tip.link);
             match page.removals.as_ref().map(|removals| removals.forgotten) {
+                Some(Some(forgotten)) if is_exact && ends_copy => {
+                    self.has_missed_expired |= forgotten.changes
+                }
                 Some(Some(forgotten)) if is_exact && forgotten.changes => return self.give_up(client).await,
                 Some(_) if !is_exact && page.may_hide_delete() => return self.give_up(client).await,
                 Some(Some(_)) => {}
@@ -269,7 +296,7 @@ impl<'a> Linker<'a> {
                 !page.is_empty() || page.removals.iter().any(|it| it.ranges().next().is_some())
             }));
             if bytes >= LINK_BYTES {
-                match self.store(std::mem::take(&mut pages), feed.cursor(), None).await? {
+                match self.store(std::mem::take(&mut pages), feed.cursor(), None, is_at_snapshot).await? {
                     Some(end) => return Ok(end),
                     None => bytes = 0,
                 }
@@ -279,9 +306,7 @@ impl<'a> Linker<'a> {
         self.held_back = feed.held_back();
         let end = match outage {
             Some(_) if pages.is_empty() => None,
-            _ => {
-                self.store(pages, feed.cursor(), outage.is_none().then_some((began, is_at_snapshot))).await?
-            }
+            _ => self.store(pages, feed.cursor(), outage.is_none().then_some(began), is_at_snapshot).await?,
         };
         Ok(end.or(outage.map(if has_read { Pass::Partial } else { Pass::Refused })).unwrap_or(Pass::Whole))
     }
@@ -316,40 +341,49 @@ impl<'a> Linker<'a> {
         archive.lock().map_err(Stop::Store)
     }
 
-    /// Points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
-    async fn find_machines(&mut self) -> Result {
-        if let Ok(roster) = self.fleet.roster_since(self.roster.edition).await {
-            let named = self.target.fleet()?;
-            let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
-            let seeds = named.seeds().iter().cloned().chain(listed).collect();
-            (self.fleet, self.roster) = (named.through(seeds), roster);
-        }
+    /// Also points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
+    fn take_roster(&mut self, roster: Roster) -> std::result::Result<(), Stop> {
+        let named = self.target.fleet().map_err(Stop::ForGood)?;
+        let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
+        let seeds = named.seeds().iter().cloned().chain(listed).collect();
+        (self.fleet, self.roster) = (named.through(seeds), roster);
         Ok(())
     }
 
     /// Stores pages of one pass as the next link. The pass after it goes on at `cursor`. If they make the pass whole,
-    /// `whole` says when that began, and whether it was read at a snapshot. It returns how the pass ends, if it cannot go on.
+    /// `complete_to` is when that began. It returns how the pass ends, if it cannot go on.
     async fn store(
         &mut self,
         mut pages: Vec<ChangePage>,
         cursor: Vec<u8>,
-        whole: Option<(SystemTime, bool)>,
+        complete_to: Option<SystemTime>,
+        is_at_snapshot: bool,
     ) -> std::result::Result<Option<Pass>, Stop> {
         let Link { origin, number, point, .. } = self.tip.link;
-        let (complete_to, is_consistent) = whole.unzip();
+        let last_table = pages.iter().map(catalogue::last_table_in).max().unwrap_or(0);
+        // A snapshot's roster can be too old only if its group did not confirm it.
+        let is_of_snapshot = is_at_snapshot && last_table <= self.roster.tables().last_number();
+        if !is_of_snapshot {
+            match catalogue::current(&self.fleet, &self.roster, last_table).await {
+                Ok(roster) => self.take_roster(roster)?,
+                Err(failure) => return Ok(Some(Pass::Refused(failure))),
+            }
+        }
+        let credentials = self.target.credentials().map_err(Stop::ForGood)?;
         self.is_outdated = true;
-        self.find_machines().await.map_err(Stop::ForGood)?;
         let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
         let (causes, reported) = (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
         let first = (self.becomes_exact && complete_to.is_some())
             .then_some(Exceptions { dated_before: reported.expired_before, has_given_up: false });
         let exceptions = self.tip.link.exceptions.or(first);
-        let exceptions = exceptions
-            .map(|it| Exceptions { has_given_up: it.has_given_up || !causes.spared.is_empty(), ..it });
+        let exceptions = exceptions.map(|it| Exceptions {
+            dated_before: it.dated_before.max(reported.expired_before.filter(|_| self.has_missed_expired)),
+            has_given_up: it.has_given_up || !causes.spared.is_empty(),
+        });
         let link = Link {
-            revocations: Revocations::of(&self.roster, self.credentials.as_ref()),
-            tables: Tables::of(&self.roster).or_else(|| self.tip.link.tables.clone()),
-            consistent_at: if is_consistent == Some(true) {
+            revocations: Revocations::of(&self.roster, credentials.as_ref()),
+            tables: Tables::latest(self.tip.link.tables.clone().into_iter().chain(Tables::of(&self.roster))),
+            consistent_at: if is_of_snapshot && complete_to.is_some() {
                 Some(point.ended)
             } else {
                 self.tip.link.consistent_at
@@ -378,7 +412,7 @@ impl<'a> Linker<'a> {
         {
             return Ok(Some(Pass::Outdated));
         }
-        self.is_outdated = false;
+        (self.is_outdated, self.has_missed_expired) = (false, false);
         crate::vigil::note_progress();
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();

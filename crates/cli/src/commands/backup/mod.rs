@@ -1,5 +1,6 @@
 //! `rightlink backup`
 
+mod catalogue;
 mod copy;
 mod follow;
 mod full;
@@ -12,7 +13,7 @@ mod reported;
 use indicatif::HumanBytes;
 use rightlink_census::Census;
 use rightlink_tree::Fences;
-use rightlink_wire::divides_partition;
+use rightlink_wire::{divides_partition, index_keys};
 
 use self::full::{Found, FullCopy};
 use self::links::Linker;
@@ -77,7 +78,8 @@ pub fn run(target: &Target, args: Args) -> Result {
         target.require_id(&fleet).await?;
         let census = Census::take(&fleet).await?;
         let mut cuts = divide::cuts(&fleet, &census).await;
-        cuts.retain(|cut| args.share.is_none() || !divides_partition(cut));
+        // Only a walk that begins before the parcel index is led over it.
+        cuts.retain(|cut| !index_keys().contains(cut) && (args.share.is_none() || !divides_partition(cut)));
         Ok((census, cuts))
     })?;
     let continues = args.incremental || args.follow;
@@ -119,6 +121,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         return Ok(());
     }
     let mut linker = Linker::new(archive, target, &census, &crew)?;
+    linker.ends_copy = !continues;
     if was_finished {
         linker.warn_of_lapse(&census);
     }
@@ -145,10 +148,14 @@ fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
     let view = backup.view(&Fences::all(), None, crew)?;
     let (origin, parts) = (backup.origin(), view.verify(crew)?);
     require_whole(origin, &parts, &backup.gaps())?;
-    if view.claim().is_some_and(|claim| claim.may_have_part_of_atomic_write) && !backup.has_links() {
-        return Err(Exit::Negative.because(format!(
-            "The {origin} lacks its last step, so it may have a part of an atomic write. Run `rightlink backup` for it again."
-        )));
+    if let Some(fault) = backup.faults(&view, &Fences::all(), None, crew)?.first() {
+        let mut last = backup.0.iter().map(|chain| Ok(chain.is_unclosed_at(&chain.link(chain.last)?)));
+        let is_unclosed = last.try_fold(false, |any, is: Result<bool>| Result::Ok(any | is?))?;
+        let (state, remedy) = match is_unclosed {
+            true => ("lacks its last step", "Run `rightlink backup` for it again."),
+            false => ("cannot be restored as it is", "The next `rightlink backup --incremental` mends that."),
+        };
+        return Err(Exit::Negative.because(format!("The {origin} {state}: {fault}")).and(remedy));
     }
     let verdict = format!("The {origin} is sound. It holds {}.", contents(&parts));
     Ok(match view.claim().filter(|_| backup.has_links()) {

@@ -7,7 +7,7 @@ use rightlink_census::Fleet;
 use rightlink_protocol::admin::AdminRequest;
 
 use crate::archive::Archive;
-use crate::archive::chain::{Chain, Point};
+use crate::archive::chain::{Chain, Link};
 use crate::archive::inventory::Inventory;
 use crate::archive::view::Backup;
 use crate::crew::Crew;
@@ -56,7 +56,7 @@ impl<'a> Reporter<'a> {
         }
     }
 
-    /// Returns the time before which the backup has every write, or `None` while another share has no full copy.
+    /// Returns the time before which the backup has every write, or `None` while another share has not finished its full copy.
     fn complete_to(&mut self) -> Result<Option<SystemTime>> {
         let known = [self.own, self.root].map(Archive::show);
         for slot in self.root.shares()?.iter().filter(|slot| !known.contains(&slot.archive.show())) {
@@ -68,12 +68,13 @@ impl<'a> Reporter<'a> {
             if !backup.gaps().is_empty() {
                 return Err(Exit::Negative.because("it leaves some keys out."));
             }
-            let points = backup.0.iter().map(|chain| self.check(chain)).collect::<Result<Vec<_>>>()?;
-            Ok(points.iter().map(|point| point.complete_to).min())
+            let last = backup.0.iter().map(|chain| self.check(chain)).collect::<Result<Vec<_>>>()?;
+            let is_closed = backup.0.iter().zip(&last).all(|(chain, link)| !chain.is_unclosed_at(link));
+            Ok(last.iter().map(|link| link.point.complete_to).min().filter(|_| is_closed))
         })
     }
 
-    fn check(&mut self, chain: &Chain) -> Result<Point> {
+    fn check(&mut self, chain: &Chain) -> Result<Link> {
         self.inventories.entry(chain.archive.show()).or_default().check(chain, self.crew)
     }
 }

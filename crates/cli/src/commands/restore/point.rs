@@ -22,19 +22,22 @@ pub fn describe(origin: Origin, point: Option<SystemTime>, args: &Args) -> Strin
 }
 
 /// Returns the words in which two runs of one command agree, and so do its shares.
-fn manner(Args { at, share, merge, .. }: &Args) -> String {
+fn manner(Args { at, share, merge, table, reserved_into, .. }: &Args) -> String {
     let flags = [
         at.map(|time| format!(", with --at {time}")),
         merge.then(|| ", with --merge".into()),
+        table.as_ref().map(|name| format!(", with --table {name}")),
+        reserved_into.as_ref().map(|name| format!(", with --reserved-into {name}")),
         share.map(|share| format!(", in {} shares", share.of)),
     ];
     flags.into_iter().flatten().collect()
 }
 
-/// Returns the point of the cluster's last restore, if that was this command or another of its shares, and is not known to have ended for these keys.
+/// Returns the point of the cluster's last restore, if that was this command or another of its shares, and is not known to have ended.
+/// `keys_at` returns the keys that this run has at a point.
 pub async fn unfinished(
     backup: &Backup,
-    ours: &Fences,
+    keys_at: impl FnOnce(SystemTime) -> Option<Fences>,
     args: &Args,
     target: &Target,
     roster: &Roster,
@@ -48,9 +51,11 @@ pub async fn unfinished(
         Act::Announced(Announcement::Restored { backup, keys }) => Some((backup, keys, true)),
         _ => None,
     });
-    Ok(newest_first.clone().next().and_then(|(last, ..)| {
+    Ok(newest_first.clone().next().and_then(|(last, its_keys, _)| {
         let time = last.strip_prefix(&format!("{}{AS_OF}", backup.origin()))?.strip_suffix(&manner(args))?;
         let Instant(point) = time.parse().ok()?;
+        // The trail of an earlier release does not name the table.
+        let ours = &keys_at(point).filter(|ours| args.share.is_some() || ours == its_keys)?;
         match newest_first.clone().find(|&(text, keys, _)| (text, keys) == (last, ours)) {
             Some((.., true)) => None,
             _ => Some(point),

@@ -47,13 +47,13 @@ pub struct Floor {
 
 impl Floor {
     /// Goes by the backup's last readable links, and by the present time. The cluster is in this `format`.
-    pub fn of(backup: &Backup, format: Format) -> Floor {
+    pub fn of(backup: &Backup, format: Format) -> Result<Floor> {
         let furthest = |chain: &Chain| {
-            let last = (chain.base.number + 1..=chain.last).rev().find_map(|number| chain.link(number).ok());
-            Some(Cursor::decode(&last.as_ref().unwrap_or(&chain.base).cursor).ok()?.furthest())
+            let last = chain.latest_link(|_| true)?;
+            Ok(Cursor::decode(&last.cursor).map_or(Revision::NONE, |cursor| cursor.furthest()))
         };
-        let (known, began_at) =
-            (backup.0.iter().filter_map(furthest).max().unwrap_or_default(), wall_clock::now());
+        let known = backup.0.iter().map(furthest).collect::<Result<Vec<_>>>()?;
+        let (known, began_at) = (known.into_iter().max().unwrap_or_default(), wall_clock::now());
         if revision_at(began_at).0 + AHEAD < known.0 {
             note(
                 "Warning: the backup's revisions are ahead of this computer's clock. If the clocks of its cluster were ahead, revisions \
@@ -61,7 +61,7 @@ impl Floor {
             );
         }
         let has_base = format >= Format::V10;
-        Floor { past_backup: past_lost_history(known), began: Instant::now(), began_at, has_base }
+        Ok(Floor { past_backup: past_lost_history(known), began: Instant::now(), began_at, has_base })
     }
 
     /// Has all later writes of these keys take revisions above the floor.

@@ -12,6 +12,7 @@ use rightlink_wire::{
     rows_with,
 };
 
+use super::changes::Changes;
 use super::merge::listed_at_risk;
 use crate::archive::view::View;
 use crate::archive::{Entry, Part};
@@ -204,11 +205,17 @@ impl<'a> Placement<'a> {
     }
 
     /// Makes the tables that the cluster lacks, and returns their names.
-    pub async fn create(&mut self, keys: &Fences, parts: &[Entry], target: &Target) -> Result<Vec<String>> {
+    pub async fn create(
+        &mut self,
+        keys: &Fences,
+        parts: &[Entry],
+        target: &Target,
+        changes: &Changes,
+    ) -> Result<Vec<String>> {
         let lacking = self.lacking(keys, parts)?;
         for (name, TableKind { is_timed, is_atomic }) in lacking.clone() {
             let change = TableChange::Create { is_timed, is_atomic, retention: None };
-            let made = set::change(target, Setting::Table(name.clone(), change)).await;
+            let made = changes.note_setting(set::change(target, Setting::Table(name.clone(), change)).await);
             let tables = target.fleet()?.newest_roster().await?.tables().clone();
             // Another share may have made it.
             if tables.named(&name).is_none() {
@@ -246,7 +253,8 @@ impl<'a> Placement<'a> {
     }
 
     /// Gives the chosen tables among these keys the retentions that they had. That removes records for good, so it is left to the
-    /// operator if it would remove some at once, or if other shares may still be writing.
+    /// operator if it would remove some at once, or if other shares may still be writing. So is that of any other table, which may be one
+    /// that an interrupted run has made.
     pub async fn restore_retentions(
         &self,
         keys: &Fences,
@@ -256,7 +264,7 @@ impl<'a> Placement<'a> {
     ) -> Result {
         for Table { name, retention: saved, .. } in self.tables_among(keys) {
             let own = self.own.as_ref().and_then(|own| own.named(name)).filter(|own| own.retention.is_none());
-            let Some((saved, own)) = saved.as_ref().zip(own).filter(|_| is_chosen(name)) else { continue };
+            let Some((saved, own)) = saved.as_ref().zip(own) else { continue };
             let span = saved.span_text();
             let set = async {
                 let (mut retention, ..) =
@@ -276,7 +284,7 @@ impl<'a> Placement<'a> {
                 .await?;
                 Ok(true)
             };
-            if !set.await.unwrap_or(false) {
+            if !is_chosen(name) || !set.await.unwrap_or(false) {
                 note(format!(
                     "The table `{name}` had a retention of {span}, which may remove restored records. It stays off until you run \
                      `rightlink table set {name} --retention {span}`."

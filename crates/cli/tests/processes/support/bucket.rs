@@ -76,6 +76,11 @@ impl MockBucket {
         self.files.lock().unwrap().retain(|name, _| !name.ends_with(end));
     }
 
+    /// Counts them.
+    pub fn count(&self, end: &str) -> usize {
+        self.files.lock().unwrap().keys().filter(|name| name.ends_with(end)).count()
+    }
+
     /// Catches so many of the requests whose key id, method and name have all these words between them.
     pub fn trap(&self, words: &str, fault: Fault, most: usize) -> Arc<Trap> {
         let trap = Arc::new(Trap {

@@ -31,6 +31,11 @@ impl Machine {
             ) if self.env.format() < Format::V10 => {
                 return Err(invalid("a merge by revisions needs format 10"));
             }
+            RecoveryRequest::Live(_, GroupRequest::List(Listing::Roster))
+                if self.env.format() < Format::V11 =>
+            {
+                return Err(invalid("a confirmed read of the roster needs format 11"));
+            }
             RecoveryRequest::Doubts(group, from) => {
                 let doubts =
                     survivor(group, &mut self.replicas, &self.env)?.read_doubts(&from, &mut self.env);

@@ -246,6 +246,15 @@ pub fn list(
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
+        Listing::Roster => {
+            return Ok(match &state.ledger.roster {
+                Some(roster) => AdminReply::Roster(Box::new(roster.without_receipt_key())).into(),
+                None => Outcome::failed(
+                    rightlink_wire::FailureKind::Invalid,
+                    "that group does not keep the roster",
+                ),
+            });
+        }
         Listing::ForMerge { keys, with_records } => mend::read(keys, *with_records, state, &mut env.storage)?,
         Listing::Leaves(keys) => {
             let is_lost = |pages: &Pages, unread| pages.is_unreadable(unread) && !pages.may_be_sound(unread);

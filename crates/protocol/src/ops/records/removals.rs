@@ -23,9 +23,18 @@ pub fn explain(
     let mut keys = whole.clone();
     let causes = [Cause::RangeDelete, Cause::Delete, Cause::Expiry, Cause::GiveUp].map(|cause| match cause {
         Cause::RangeDelete | Cause::Delete if is_from_tail => Vec::new(),
-        Cause::RangeDelete | Cause::Delete => unseen(cause, &mut keys, request, up_to, notes),
+        Cause::RangeDelete | Cause::Delete => unseen(cause, &mut keys, request, notes, |range, revision| {
+            if revision <= up_to {
+                return vec![range];
+            }
+            // A delete after the snapshot may have taken over the note of one before it, and only a note makes a reader drop what has
+            // expired. Naming it costs no record of the snapshot, since the page has all those of the ranges that it replaces.
+            let first = page.replaced.partition_point(|replaced| !replaced.high.is_above(&range.low));
+            let replaced = page.replaced[first..].iter().map_while(|replaced| replaced.intersect(&range));
+            replaced.filter(|range| notes.has_lost(range)).collect()
+        }),
         // These only keep a reader from taking a record for deleted, and a note may stand for earlier ones too.
-        _ => unseen(cause, &mut keys, request, Revision(u64::MAX), notes),
+        _ => unseen(cause, &mut keys, request, notes, |range, _| vec![range]),
     });
     let clip =
         |ranges: &Vec<Fences>| Vec::from_iter(ranges.iter().filter_map(|range| range.intersect(&keys)));
@@ -64,17 +73,18 @@ pub fn explain(
     });
 }
 
-/// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be.
+/// Returns the ranges of this cause that the reader has yet to see among `keys`, which it narrows if need be. `shown`
+/// gives them for each note.
 fn unseen(
     cause: Cause,
     keys: &mut Fences,
     request: &Changes,
-    up_to: Revision,
     notes: &RemovalNotes,
+    shown: impl Fn(Fences, Revision) -> Vec<Fences>,
 ) -> Vec<Fences> {
     let (mut ranges, mut bytes) = (Vec::new(), 0);
     for (step, since) in steps(&keys.clone(), request) {
-        for (range, _) in notes.since(cause, &step, since).filter(|&(_, revision)| revision <= up_to) {
+        for range in notes.since(cause, &step, since).flat_map(|(range, revision)| shown(range, revision)) {
             if bytes > request.scan.byte_limit() / SHARE_OF_A_PAGE {
                 keys.high = High::Key(range.low);
                 return ranges;

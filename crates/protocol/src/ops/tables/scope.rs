@@ -65,6 +65,9 @@ fn confine_to_default(op: &mut Op, roster: &Roster) -> Option<Outcome> {
 }
 
 /// Returns the page for keys beyond the default table. Its revision marks a reader that has emptied them.
+///
+/// Once a table has been made, it does not vouch that nothing else was there. A backup that knows no tables, or whose proxy does not,
+/// then stores no further point. Other readers need no such word.
 fn nothing_beyond(request: &Changes, roster: &Roster) -> ChangePage {
     let mut places = request.steps.iter().map(|&(_, since)| since).chain([request.since]);
     let has_seen = places.any(|since| since > Revision::OF_FORMAT_7);
@@ -77,7 +80,7 @@ fn nothing_beyond(request: &Changes, roster: &Roster) -> ChangePage {
         next_revision: Revision::OF_FORMAT_7,
         group: roster.home(),
         epoch: Epoch { cluster: roster.cluster.0, recovery: u16::from(roster.recoveries()).into() },
-        removals: Some(Removals {
+        removals: (roster.tables().last_number() == 0).then(|| Removals {
             replaces_only_deleted: true,
             forgotten: Some(Default::default()),
             ..Removals::default()
