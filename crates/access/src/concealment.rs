@@ -37,6 +37,9 @@ impl Pass {
             Outcome::Failed(failure) => {
                 failure.range = failure.range.take().and_then(|keys| self.narrow(keys))
             }
+            Outcome::Snapshots(all) => {
+                all.iter_mut().for_each(|open| _ = open.snapshot.narrow(|keys| self.narrow(keys)))
+            }
             _ => {}
         }
     }

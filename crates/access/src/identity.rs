@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::IpAddr;
 
 use rightlink_core::proxy_id;
-use rightlink_wire::{Author, Caller, Op, SessionId};
+use rightlink_wire::{Author, Caller, Op, Requester, SessionId, SnapshotOwner};
 use ring::digest;
 
 use crate::{Addressing, Role};
@@ -46,7 +46,25 @@ impl Identity {
         {
             id.session = self.own_session(id.session);
         }
+        if let Op::Snapshots(request) = op {
+            request.requester = self.requester(request.requester);
+        }
         Ok(())
+    }
+
+    /// Returns who asks about a snapshot in a request of this caller's. Only one that serves clients may have `claimed` to ask for
+    /// another, and a proxy cannot make that one an admin.
+    pub fn requester(&self, claimed: Requester) -> Requester {
+        let is_admin = matches!(self.role, Role::Admin | Role::Machine);
+        if self.name.is_empty() {
+            Requester::default()
+        } else if self.role.serves_clients() && claimed.owner != SnapshotOwner::NOBODY {
+            Requester { is_admin: is_admin && claimed.is_admin, ..claimed }
+        } else {
+            let hash = digest::digest(&digest::SHA256, self.name.as_bytes());
+            let owner = u64::from_be_bytes(*hash.as_ref().first_chunk().expect("a digest has 32 bytes"));
+            Requester { owner: SnapshotOwner(owner), is_admin }
+        }
     }
 
     /// Returns the origin of a write that this caller has sent, with the origin that it has `claimed`. A proxy is added to the

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use rightlink_core::admin::{AdminRequest, NamingRequest};
 use rightlink_core::audit::Announcement;
 use rightlink_core::{Depots, codec, id_depot};
-use rightlink_wire::{Access, Condition, Conditional, Keys, Op, RESERVED_START, Scope, Write};
+use rightlink_wire::{Access, Condition, Conditional, Keys, Op, RESERVED_START, Scope, Snapshots, Write};
 
 use crate::grants::WHERE;
 use crate::{Addressing, Grants};
@@ -120,6 +120,14 @@ impl Role {
     pub fn permits_at(&self, op: &Op, addressing: Addressing<'_>) -> Result<(), &'static str> {
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
         let access = op.declaration().access;
+        // A snapshot gives no right to read, and its gaps are narrowed. So it may span others' keys to reach all of the role's own.
+        if let Op::Snapshots(request) = op
+            && access == Access::Read
+            && let Some(ends) = ends_of(request)
+            && ends.into_iter().all(|key| self.permits_at(&Op::Get { key: key.into() }, addressing).is_ok())
+        {
+            return Ok(());
+        }
         match (self, op) {
             (Role::Machine, _) => Ok(()),
             _ if access == Access::Free => Ok(()),
@@ -232,6 +240,16 @@ impl Role {
     }
 }
 
+/// Returns the first and the last key of a snapshot's range, if that has an end.
+fn ends_of(request: &Snapshots) -> Option<[Vec<u8>; 2]> {
+    // The bound of a depot such as 256 ends in zeros, and what lies just below it is too short to be any depot's.
+    let end = request.to.as_ref()?;
+    let (&last_byte, prefix) = end[..=end.iter().rposition(|&byte| byte != 0)?].split_last()?;
+    let mut last = [prefix, &[last_byte - 1]].concat();
+    last.resize(rightlink_tree::MAX_KEY_BYTES.max(last.len()), u8::MAX);
+    Some([request.from.to_vec(), last])
+}
+
 /// Checks that all these keys are of these depots.
 fn stays_within(depots: &Depots, keys: Keys<'_>) -> Result<(), &'static str> {
     const OUTSIDE: &str = "may not use a key outside its depots";
@@ -323,6 +341,19 @@ mod tests {
         };
         assert_eq!(rights("reader"), [false, false, true]);
         assert_eq!(rights("backup"), [true, false, true]);
+    }
+
+    #[test]
+    fn a_snapshot_may_span_others_depots_between_two_of_the_roles_own() {
+        let may = |role: &str, from, to| {
+            let keys = rightlink_tree::Fences::new(&key(from, b""), Some(&key(to, b"")));
+            let opening = Snapshots::of(&keys, rightlink_wire::SnapshotWish::Open(std::time::Duration::MAX));
+            role.parse::<Role>().unwrap().permits(&Op::Snapshots(Box::new(opening))).is_ok()
+        };
+        for role in ["scanner:17,40-49,255", "reader:17,40-49,255", "proxy:17,40-49,255"] {
+            assert!(may(role, 17, 50) && may(role, 17, 256), "{role}");
+            assert!(!may(role, 16, 50) && !may(role, 17, 51) && !may(role, 17, 40), "{role}");
+        }
     }
 
     #[test]

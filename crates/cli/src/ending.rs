@@ -1,8 +1,8 @@
 //! How a command ends: never while a change that it has sent could still overtake the next command's.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, Weak};
 
-use rightlink_client::under_way;
+use rightlink_client::{Client, Leases, under_way};
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
 use signal_hook::iterator::Signals;
 use signal_hook::low_level::{emulate_default_handler, exit};
@@ -12,6 +12,14 @@ use crate::{killed, output};
 
 /// The thread that has locked this decides how the process ends.
 static ENDING: Mutex<()> = Mutex::new(());
+static LEASES: Mutex<Vec<Weak<Leases>>> = Mutex::new(Vec::new());
+
+/// Has the client's own snapshots released if a signal ends the process.
+pub fn watch_snapshots_of(client: &Client) {
+    let mut all = LEASES.lock().expect("nothing panics under this lock");
+    all.retain(|leases| leases.strong_count() > 0);
+    all.push(Arc::downgrade(client.leases()));
+}
 
 /// From now on, the signals that would end the process wait out the changes that are under way. If there are none, they act
 /// as they do by default.
@@ -27,7 +35,10 @@ pub fn catch_signals() {
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let _ending = ENDING.lock();
-        if !under_way::halt() {
+        let is_changing = under_way::halt();
+        let all = std::mem::take(&mut *LEASES.lock().expect("nothing panics under this lock"));
+        all.iter().filter_map(Weak::upgrade).for_each(|leases| leases.end_all());
+        if !is_changing {
             killed::withdraw_note();
             _ = emulate_default_handler(signal);
         }

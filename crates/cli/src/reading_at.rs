@@ -42,7 +42,10 @@ impl AtOrOwn {
         read: impl AsyncFnOnce(&Client, Selection) -> Result<T>,
     ) -> Result<T> {
         let client = self.at.client(target).await?;
-        let client = if self.consistent { client.at_own_snapshot_of(&selection).await? } else { client };
+        let client = match self.consistent {
+            true => client.at_own_snapshot_of(&selection).await.inspect_err(|_| client.leases().end_all())?,
+            false => client,
+        };
         let result = read(&client, selection).await;
         client.release_own_snapshot().await;
         result

@@ -115,6 +115,7 @@ impl Target {
         let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
         let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
         let client = Client::connect(addresses, options).await?.outwaiting_writes(true);
+        crate::ending::watch_snapshots_of(&client);
         Ok(match self.table.get() {
             Some(None) => client.with_all_tables(),
             _ => client.with_table(self.table().cloned()),

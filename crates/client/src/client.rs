@@ -77,11 +77,12 @@ pub struct Client {
     nonce: Nonce,
     tls: Option<Credentials>,
     binding: Binding,
-    principal: Option<Arc<dyn Principal>>,
+    pub(crate) principal: Option<Arc<dyn Principal>>,
     pub(crate) receipt_log: Option<ReceiptLog>,
     /// See [`Where::known_terms`](crate::Where::known_terms).
     pub(crate) known_terms: Arc<std::sync::atomic::AtomicU64>,
     pub(crate) reads_at: Option<crate::snapshots::ReadsAt>,
+    pub(crate) leases: Arc<crate::snapshots::Leases>,
     pub(crate) space: KeySpace,
 }
 
@@ -135,6 +136,7 @@ impl Client {
             receipt_log: None,
             known_terms: Arc::default(),
             reads_at: None,
+            leases: Arc::default(),
             space: KeySpace::Default,
         })
     }
@@ -432,7 +434,9 @@ impl Client {
         const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
         let (mut op, misuse) = match self.reads_at.as_ref() {
             None => (op, None),
-            Some(at) => at.wrap(op).map_or_else(|misuse| (Op::Ping, Some(Box::new(misuse))), |op| (op, None)),
+            Some(at) => at
+                .wrap(op, &self.space)
+                .map_or_else(|misuse| (Op::Ping, Some(Box::new(misuse))), |op| (op, None)),
         };
         let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });

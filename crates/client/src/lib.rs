@@ -88,4 +88,5 @@ pub use rightlink_wire::{
 pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};
 pub use selection::Selection;
+pub use snapshots::Leases;
 pub use tables::{MAX_TABLE_KEY_BYTES, Table};

@@ -18,6 +18,11 @@ pub trait Principal: Send + Sync {
         Some(keys)
     }
 
+    /// Returns who it is to the snapshots that it opens, keeps or releases.
+    fn requester(&self) -> rightlink_wire::Requester {
+        Default::default()
+    }
+
     /// Returns the way by which its writes have come, which matters if it is a proxy.
     fn via(&self) -> Via {
         Via::DIRECT

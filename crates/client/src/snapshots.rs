@@ -1,43 +1,49 @@
 //! Opening snapshots, and reading at them.
 
+mod leases;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use rightlink_tree::Fences;
 use rightlink_wire::{
-    Access, AtSnapshot, Op, OpenSnapshot, Outcome, RESERVED_START, SnapshotId, SnapshotWish, Snapshots,
+    Access, AtSnapshot, FailureKind, Nonce, Op, OpenSnapshot, Outcome, RESERVED_START, SnapshotId,
+    SnapshotWish, Snapshots,
 };
-use tokio::sync::oneshot;
 
+pub use self::leases::Leases;
+use self::leases::{LEASE, Lease};
 use crate::client::mismatch;
 use crate::tables::KeySpace;
 use crate::{Client, Error, Pages, ScanRange, Selection};
 
-/// A client's own snapshot is kept for this long, and that is renewed at this interval. So it outlasts a killed process only by minutes.
-const LEASE: Duration = Duration::from_secs(300);
-const RENEWAL: Duration = Duration::from_secs(60);
+/// A snapshot is first opened for only this long, plus the client's timeout up to the second bound. So one that its client is never
+/// told of soon ends by itself.
+const UNCONFIRMED: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(60));
 
 /// The snapshot at which a client reads.
 #[derive(Clone, Debug)]
 pub(crate) struct ReadsAt {
     id: SnapshotId,
     wants_differences: bool,
-    /// If it is the client's own: its keys, and what has it released when the last clone is dropped.
-    lease: Option<Arc<(Fences, oneshot::Sender<()>)>>,
+    /// If it is the client's own, this has it released when the last clone is dropped.
+    lease: Option<Arc<Lease>>,
 }
 
 impl ReadsAt {
     /// Returns the operation as it is made at the snapshot. One that would see or change the present records is refused.
-    pub fn wrap(&self, op: Op) -> Result<Op, Error> {
+    pub fn wrap(&self, op: Op, space: &KeySpace) -> Result<Op, Error> {
         if let Op::Sweep(mut sweep) = op {
             // Keys that have not changed up to now have not changed up to the snapshot either.
             if sweep.watch.is_none() {
-                sweep.read = self.wrap(sweep.read)?;
+                sweep.read = self.wrap(sweep.read, space)?;
             }
             return Ok(Op::Sweep(sweep));
         }
         let declaration = op.declaration();
-        if AtSnapshot::takes(&op) {
+        if op.changes().is_some() && !matches!(space, KeySpace::Tree) {
+            Err(Error::invalid("a feed reads the present, and cannot be made at a snapshot".into()))
+        } else if AtSnapshot::takes(&op) {
             let (snapshot, wants_differences) = (self.id, self.wants_differences);
             Ok(Op::AtSnapshot(Box::new(AtSnapshot { snapshot, op, wants_differences })))
         } else if matches!(declaration.access, Access::Free | Access::Operate)
@@ -65,30 +71,62 @@ impl Client {
     /// It has every write that was acknowledged before this call, and none that begins after it. Ranges that are down become its
     /// gaps, and the others can be read.
     pub async fn open_snapshot(&self, keys: &Fences, keep: Duration) -> Result<OpenSnapshot, Error> {
-        self.wish(keys, SnapshotWish::Open(keep)).await?.pop().ok_or_else(|| mismatch(false))
+        let first_span = UNCONFIRMED.0 + self.timeout.min(UNCONFIRMED.1);
+        let (lease, opened, _) = self.open_leased(keys, keep.min(first_span)).await?;
+        // This also ends those that other attempts have opened.
+        let time_left = match self.keep_snapshot(opened.snapshot.id, keys, keep).await {
+            Ok(Some(kept)) => kept.time_left,
+            _ if keep <= first_span => opened.time_left,
+            Ok(None) => {
+                let reason = "the snapshot ran out before it could be kept".into();
+                return Err(Error::Refused { reason, kind: Some(FailureKind::Busy) });
+            }
+            Err(error) => return Err(error),
+        };
+        lease.leave();
+        Ok(OpenSnapshot { time_left, ..opened })
     }
 
-    /// Keeps the snapshot of these keys for so long from now on. Returns `None` if it is no longer open.
+    /// Opens a snapshot that ends with its lease, as does whatever a call that fails or is dropped has opened. Also returns whether the
+    /// request was sent more than once.
+    async fn open_leased(&self, keys: &Fences, keep: Duration) -> Result<(Lease, OpenSnapshot, bool), Error> {
+        let nonce = Nonce::from(getrandom::u64().expect("the operating system has a source of randomness"));
+        let lease = Lease::begin(self, keys, nonce);
+        let (mut opened, is_repeated) = self.wish(keys, SnapshotWish::Open(keep), nonce).await?;
+        let opened = opened.pop().ok_or_else(|| mismatch(false))?;
+        lease.hold(opened.snapshot.id);
+        Ok((lease, opened, is_repeated))
+    }
+
+    /// Keeps the snapshot for so long from now on. Returns `None` if it is no longer open.
+    ///
+    /// That holds for all of it, or the error names keys for which it does not. `keys` says where to look first, must be within the
+    /// role's rights, and bounds what the answer shows. Only an admin or the caller that has opened it can shorten its time.
     pub async fn keep_snapshot(
         &self,
         id: SnapshotId,
         keys: &Fences,
         keep: Duration,
     ) -> Result<Option<OpenSnapshot>, Error> {
-        Ok(self.wish(keys, SnapshotWish::Keep(id, keep)).await?.pop())
+        Ok(self.wish(keys, SnapshotWish::Keep(id, keep), Nonce::NONE).await?.0.pop())
     }
 
-    /// Lets the groups of these keys drop the snapshot's history, and returns whether any had it.
+    /// Ends the snapshot, and returns whether it was open. The rest is as for [`Client::keep_snapshot`].
     pub async fn release_snapshot(&self, id: SnapshotId, keys: &Fences) -> Result<bool, Error> {
         Ok(self.keep_snapshot(id, keys, Duration::ZERO).await?.is_some())
     }
 
-    /// Lists the open snapshots, oldest first. It takes an admin.
+    /// Lists the open snapshots, oldest first. It takes an admin, and fails if some range is down.
     pub async fn snapshots(&self) -> Result<Vec<OpenSnapshot>, Error> {
-        self.wish(&Fences::all(), SnapshotWish::List).await
+        Ok(self.wish(&Fences::all(), SnapshotWish::List, Nonce::NONE).await?.0)
     }
 
-    /// Returns a clone whose lookups, scans, counts, exports and feeds read at this snapshot, and which does not write.
+    /// Does the same for the ranges that are up.
+    pub async fn reachable_snapshots(&self) -> Result<Vec<OpenSnapshot>, Error> {
+        Ok(self.wish(&Fences::all(), SnapshotWish::ListReachable, Nonce::NONE).await?.0)
+    }
+
+    /// Returns a clone whose lookups, scans, counts and exports read at this snapshot, and which neither writes nor follows changes.
     ///
     /// They always give the same answers, or fail for the [`Reason`](crate::Reason) `SnapshotTooOld` or `SnapshotGap`.
     pub fn at(&self, snapshot: SnapshotId) -> Client {
@@ -102,20 +140,13 @@ impl Client {
             KeySpace::Table(_) | KeySpace::Tree => Fences::all(),
         };
         let Some(keys) = &keys.intersect(&table) else { return Ok(self.clone()) };
-        let id = self.open_snapshot(keys, LEASE).await?.snapshot.id;
-        let ((alive, mut dropped), client, kept) = (oneshot::channel(), self.clone(), keys.clone());
-        tokio::spawn(async move {
-            // A renewal that fails is made again long before the time is up, and a read says so if all have failed.
-            while tokio::time::timeout(RENEWAL, &mut dropped).await.is_err() {
-                _ = client.keep_snapshot(id, &kept, LEASE).await;
-            }
-            _ = client.release_snapshot(id, &kept).await;
-        });
-        Ok(self.reading_at(ReadsAt {
-            id,
-            wants_differences: false,
-            lease: Some(Arc::new((keys.clone(), alive))),
-        }))
+        let (lease, opened, is_repeated) = self.open_leased(keys, LEASE).await?;
+        let id = opened.snapshot.id;
+        if is_repeated {
+            // This ends those that other attempts have opened. If it fails, the next renewal or the release does.
+            _ = self.keep_snapshot(id, keys, LEASE).await;
+        }
+        Ok(self.reading_at(ReadsAt { id, wants_differences: false, lease: Some(Arc::new(lease)) }))
     }
 
     /// Does as [`Client::at_own_snapshot`], for the [hull](Selection::hull) of a selection.
@@ -131,9 +162,14 @@ impl Client {
 
     /// Releases the client's [own snapshot](Client::at_own_snapshot) now, if it has one, for a program that is about to exit.
     pub async fn release_own_snapshot(&self) {
-        if let Some(ReadsAt { id, lease: Some(lease), .. }) = &self.reads_at {
-            _ = self.release_snapshot(*id, &lease.0).await;
+        if let Some(ReadsAt { lease: Some(lease), .. }) = &self.reads_at {
+            lease.release().await;
         }
+    }
+
+    /// Returns the leases of the own snapshots of this client and all its clones, for a program that must end them before it exits.
+    pub fn leases(&self) -> &Arc<Leases> {
+        &self.leases
     }
 
     /// Returns the keys of `range` that have been written, deleted or expired since the snapshot. Each row's value is for
@@ -148,9 +184,18 @@ impl Client {
         client
     }
 
-    async fn wish(&self, keys: &Fences, wish: SnapshotWish) -> Result<Vec<OpenSnapshot>, Error> {
-        match self.call(Op::Snapshots(Box::new(Snapshots::of(keys, wish)))).await?.outcome {
-            Outcome::Snapshots(snapshots) => Ok(snapshots),
+    /// Also returns whether the request was sent more than once. The router draws a nonce for one that has none.
+    async fn wish(
+        &self,
+        keys: &Fences,
+        wish: SnapshotWish,
+        nonce: Nonce,
+    ) -> Result<(Vec<OpenSnapshot>, bool), Error> {
+        let requester = self.principal.as_ref().map(|principal| principal.requester()).unwrap_or_default();
+        let request = Snapshots { nonce, requester, ..Snapshots::of(keys, wish) };
+        let answer = self.call(Op::Snapshots(Box::new(request))).await?;
+        match answer.outcome {
+            Outcome::Snapshots(snapshots) => Ok((snapshots, answer.hops > 1)),
             _ => Err(mismatch(false)),
         }
     }

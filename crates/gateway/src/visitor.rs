@@ -57,6 +57,10 @@ impl Principal for Visitor {
         }
     }
 
+    fn requester(&self) -> rightlink_wire::Requester {
+        self.pass.as_ref().map(|pass| pass.identity().requester(Default::default())).unwrap_or_default()
+    }
+
     fn via(&self) -> Via {
         self.pass.as_ref().and_then(|pass| pass.identity().origin_of_write(None)).unwrap_or_default().via
     }

@@ -80,6 +80,7 @@ impl Running {
     pub fn close(&self) {
         if self.origin.is_none() {
             self.is_closed.send_replace(true);
+            self.client.leases().end_all();
             self.client.close();
         }
     }
@@ -87,7 +88,10 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+        if let Some(runtime) = self.runtime.take() {
+            self.client.leases().end_all();
+            runtime.shutdown_background();
+        }
     }
 }
 

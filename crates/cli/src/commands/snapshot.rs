@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use rightlink_client::{Fences, OpenSnapshot, SnapshotId};
+use rightlink_client::{Error, FailureKind, Fences, OpenSnapshot, SnapshotId};
 use serde_json::json;
 
 use crate::failure::{Exit, Result};
@@ -35,13 +35,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Print the open snapshots, oldest first. It takes an admin
+    /// Print the open snapshots, oldest first. It takes an admin, and exits with 3 if a range is down
     List {
         /// Print JSON lines
         #[arg(long)]
         json: bool,
     },
-    /// Keep a snapshot for so long from now on. Exits with 1 if it is not open
+    /// Keep all of a snapshot for so long from now on. Exits with 1 if it is not open
     Keep {
         snapshot: SnapshotId,
         #[arg(value_name = "DURATION", value_parser = duration)]
@@ -93,7 +93,8 @@ pub async fn run(target: &Target, Args { action, keep, keys, json }: Args) -> Re
 
 async fn open(target: &Target, keep: Duration, keys: Keys, json: bool) -> Result {
     let (keys, notation) = keys.enter(target).await?;
-    let opened = target.client().await?.open_snapshot(&keys, keep).await?;
+    let client = target.client().await?;
+    let opened = client.open_snapshot(&keys, keep).await.inspect_err(|_| client.leases().end_all())?;
     output::line(if json { as_json(&opened, notation) } else { opened.snapshot.id.to_string() })?;
     let gaps = &opened.snapshot.gaps;
     if gaps.is_empty() {
@@ -114,19 +115,42 @@ async fn open(target: &Target, keep: Duration, keys: Keys, json: bool) -> Result
 
 async fn keep_for(target: &Target, id: SnapshotId, span: Duration, keys: Keys) -> Result {
     let (keys, _) = keys.enter(target).await?;
-    if target.client().await?.keep_snapshot(id, &keys, span).await?.is_none() {
+    let failure = |error: Error| match error {
+        Error::Invalid { .. } | Error::Refused { kind: Some(FailureKind::Denied), .. } => error.into(),
+        _ if error.is_beyond_snapshot() => Exit::Refused.because(format!("refused: {}.", error.reason())),
+        _ => Exit::Refused.because(format!(
+            "refused: {}.\nIt may have taken effect for other keys. Run the same command again.",
+            error.reason()
+        )),
+    };
+    let Some(kept) = target.client().await?.keep_snapshot(id, &keys, span).await.map_err(failure)? else {
         return Err(Exit::Negative
             .because(format!("snapshot {id} is not open. `rightlink snapshot list` shows those that are.")));
-    }
+    };
     note(match span.is_zero() {
         true => format!("Released snapshot {id}."),
-        false => format!("Snapshot {id} is kept for {}.", show_span(span)),
+        false => format!("Snapshot {id} is kept for {}.", show_span(span.max(kept.time_left))),
     });
     Ok(())
 }
 
 async fn list(target: &Target, json: bool) -> Result {
-    let (all, notation) = (target.client().await?.snapshots().await?, Notation::default());
+    let client = target.client().await?;
+    match client.snapshots().await {
+        Err(error @ Error::Refused { kind: Some(FailureKind::Unavailable), .. }) => {
+            let reachable = client.reachable_snapshots().await?;
+            if !reachable.is_empty() {
+                print(&reachable, json)?;
+            }
+            Err(Exit::Refused
+                .because(format!("The list is partial: {}. See `rightlink status`.", error.reason())))
+        }
+        all => print(&all?, json),
+    }
+}
+
+fn print(all: &[OpenSnapshot], json: bool) -> Result {
+    let notation = Notation::default();
     if json {
         return all.iter().try_for_each(|open| output::line(as_json(open, notation)));
     }

@@ -85,6 +85,7 @@ impl Act {
         };
         Some(match request {
             Set(setting) => Act::Set(setting.clone()),
+            PlaceHold { name, place: None } => Act::Set(Setting::Release(name.clone())),
             &Drain(machine) | &DrainOnto { machine, .. } => Act::Drain(address(machine)),
             &Forget(machine) => Act::Drain(format!("{} --gone", address(machine)).into()),
             &CancelDrain(machine) => Act::CancelDrain(address(machine)),
@@ -123,7 +124,7 @@ impl Act {
             | PlaceEdges(_)
             | RaiseRevisions { .. }
             | RaiseRevisionBase { .. }
-            | PlaceHold { .. }
+            | PlaceHold { place: Some(_), .. }
             | Naming(_)
             | Purge(_)
             | Unindex(_)

@@ -20,6 +20,8 @@ pub struct Session {
     unsettled: Numbered<()>,
     stamp: Stamp,
     stamp_expires: Time,
+    /// How many [nonces](Session::next_nonce) it has drawn.
+    nonces: u64,
 }
 
 impl Session {
@@ -30,6 +32,7 @@ impl Session {
             unsettled: Numbered::starting_at(1),
             stamp: Stamp::default(),
             stamp_expires: Time::ZERO,
+            nonces: 0,
         }
     }
 
@@ -75,6 +78,13 @@ impl Session {
     /// Returns the nonce of the write with this id, which is the same for each attempt.
     pub fn nonce_of(&self, id: &WriteId) -> Nonce {
         let words = [id.session.0, id.number].map(u64::to_le_bytes);
+        SipHasher24::new_with_key(&self.secret).hash(words.as_flattened()).into()
+    }
+
+    /// Draws the nonce for a request that changes something and is no write.
+    pub fn next_nonce(&mut self) -> Nonce {
+        self.nonces += 1;
+        let words = [self.id.0, self.nonces, 0].map(u64::to_le_bytes);
         SipHasher24::new_with_key(&self.secret).hash(words.as_flattened()).into()
     }
 

@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{GroupId, Revision};
-use rightlink_wire::Stamp;
+use rightlink_wire::{Author, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::{RecoveryNumber, Room, Roster};
+use crate::base::extension::extension;
 use crate::{Format, MachineId};
 
 /// A weekly increment has a day to spare.
@@ -32,15 +33,38 @@ pub struct Place {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Hold {
     pub place: Place,
     /// When its reader last got further.
     pub advanced: Stamp,
+    #[serde(skip)]
+    pub ext: HoldExt,
+}
+
+extension! {
+    #[derive(Copy, Eq)]
+    pub struct HoldExt for Hold {
+        /// A hash of the name in the certificate that has last placed it. It is zero without TLS, and before format 11.
+        1 => owner: u64,
+    }
+}
+
+impl HoldExt {
+    pub fn placed_by(author: Option<&Author>) -> HoldExt {
+        let name = author.map(|author| &author.name).filter(|name| !name.is_empty());
+        HoldExt { owner: name.map_or(0, |name| xxhash_rust::xxh3::xxh3_64(name.as_bytes())) }
+    }
 }
 
 pub(super) type Holds = BTreeMap<String, Hold>;
 
 impl Hold {
+    /// Whether it has an owner, and that is not this author.
+    pub fn is_foreign_to(&self, author: Option<&Author>) -> bool {
+        self.ext.owner != 0 && self.ext != HoldExt::placed_by(author)
+    }
+
     /// Returns for how long it has stood still.
     pub fn age(&self, now: Stamp) -> Duration {
         Duration::from_millis(now.0.saturating_sub(self.advanced.0))
@@ -137,7 +161,7 @@ mod tests {
 
     fn hold(name: &str, unseen: u64, now: u64) -> Change {
         let place = Place { unseen: Revision(unseen), aim: Revision(unseen) };
-        Change::Hold(name.into(), Hold { place, advanced: Stamp(now) })
+        Change::Hold(name.into(), Hold { place, advanced: Stamp(now), ext: HoldExt::default() })
     }
 
     #[test]

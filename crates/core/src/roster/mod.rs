@@ -64,7 +64,7 @@ pub use self::domains::{Domain, Domains};
 use self::encoding::EncodedGroupEntry;
 pub use self::encoding::GroupEntryExt;
 use self::holds::Holds;
-pub use self::holds::{Hold, Place};
+pub use self::holds::{Hold, HoldExt, Place};
 pub(crate) use self::identity::ancestry::Ancestry;
 pub use self::identity::electorate::ElectorateChange;
 pub use self::identity::electorate::{ElectorId, Electorate, Electors, Epoch, Quorum, Shortfall, Standing};

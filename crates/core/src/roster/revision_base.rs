@@ -11,6 +11,8 @@
 //! A group whose disks were rolled back together may not know that it has lost writes. So every new leader *leaps*, a small part of
 //! the way to the ceiling.
 
+use std::time::Duration;
+
 use rightlink_tree::Revision;
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ use crate::{Format, TimeOfDay};
 const RISE_A_MILLISECOND: u64 = 250_000;
 /// Allows for writes that were made while the cluster's clock stood still on the surviving machines.
 const MARGIN: u64 = 1 << 30;
+/// Snapshots' revisions stay this far below the ceiling.
+const BELOW_CEILING: u64 = MARGIN / 2;
 /// A leap allows for this part of the ceiling's rise, which is 7.8 million writes a second.
 const SHARE_OF_A_LEAP: u64 = 32;
 /// A leap goes further by between this and twice as much.
@@ -57,6 +61,19 @@ impl Roster {
     /// Returns a revision that no group has passed by the time that the cluster's clock shows `now`.
     pub fn revision_ceiling(&self, now: Stamp) -> Revision {
         past_lost_history(self.risen_from(self.revision_base(), now))
+    }
+
+    /// Returns how long a snapshot must wait before it takes counters from `last` to `revision`, unless that is too long.
+    pub fn wait_for_leap(&self, last: Revision, revision: Revision, now: Stamp) -> Option<Duration> {
+        let ceiling = self.revision_ceiling(now);
+        // A counter that is beyond the ceiling already is not bounded by it.
+        let excess = if last <= ceiling { (revision.0 + BELOW_CEILING).saturating_sub(ceiling.0) } else { 0 };
+        (excess <= MARGIN).then(|| Duration::from_millis(excess.div_ceil(RISE_A_MILLISECOND)))
+    }
+
+    /// Returns the greatest revision to which a hold may take the counters. It leaves snapshots room to leap.
+    pub fn furthest_aim(&self, now: Stamp) -> Revision {
+        Revision(self.revision_ceiling(now).0 - BELOW_CEILING - BELOW_CEILING / 2)
     }
 
     /// Returns where a new leader takes a counter that stands at `last`, when the cluster's clock shows `now`.

@@ -27,6 +27,8 @@ const CROWD: (usize, Duration) = (12, Duration::from_millis(10));
 /// one round of questions, so this is longer than a scanner takes to be refused by three machines and to come back.
 const REST_AFTER: Duration = Duration::from_millis(600);
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
+/// A group whose members name a leader that has not answered for this long is asked through one of them.
+const GO_ROUND_AFTER: Duration = Duration::from_millis(200);
 /// A leader that answered this recently is trusted with a write.
 const FRESH: Duration = Duration::from_millis(100);
 
@@ -54,6 +56,9 @@ pub struct LeaderCache {
 }
 
 struct Seeking {
+    began: Time,
+    /// The members that have last said that they follow a leader.
+    followers: BTreeSet<MachineId>,
     hopeful_at: Time,
     hopeless: BTreeSet<MachineId>,
     /// Named by a follower. It may be missing from an old roster.
@@ -98,6 +103,12 @@ impl LeaderCache {
         if is_down && now >= seeking.believed_at { Target::Down } else { Target::Seeking }
     }
 
+    /// Returns a member other than `me` that follows a leader which this machine has sought in vain.
+    pub fn go_between(&self, group: GroupId, me: MachineId, now: Time, peers: &Peers) -> Option<MachineId> {
+        let seeking = self.seeking.get(&group).filter(|seeking| now - seeking.began >= GO_ROUND_AFTER)?;
+        seeking.followers.iter().copied().find(|&member| member != me && !peers.is_unresponsive(now, member))
+    }
+
     /// The groups that were down when they were last wanted. One that is not wanted any more may be back by now.
     pub fn down_groups(&self) -> impl Iterator<Item = GroupId> {
         self.seeking.iter().filter(|(_, seeking)| seeking.rest_at != Time::NEVER).map(|(&group, _)| group)
@@ -119,6 +130,8 @@ impl LeaderCache {
     fn seek(&mut self, group: GroupId, now: Time) -> &mut Seeking {
         self.leaders.remove(&group);
         self.seeking.entry(group).or_insert(Seeking {
+            began: now,
+            followers: BTreeSet::new(),
             hopeful_at: now,
             hopeless: BTreeSet::new(),
             rumoured: None,
@@ -151,6 +164,7 @@ impl LeaderCache {
         }
         let seeking = self.seek(group, now);
         seeking.owing.remove(&from);
+        seeking.followers.remove(&from);
         if outlook == LeaderStatus::NoMajority {
             seeking.hopeless.insert(from);
             return;
@@ -158,6 +172,7 @@ impl LeaderCache {
         (seeking.hopeful_at, seeking.hopeless) = (now, BTreeSet::new());
         if let LeaderStatus::Following(leader) = outlook {
             seeking.rumoured = Some(leader);
+            seeking.followers.insert(from);
         }
     }
 

@@ -51,6 +51,22 @@ impl Machine {
         }
     }
 
+    /// Refuses a request to end another's hold. One that moves it, as when a backup is carried on under another certificate, takes it
+    /// from its owner, and so is recorded as a release.
+    fn takeover_by(
+        &self,
+        asked: &AdminRequest,
+        author: Option<&rightlink_wire::Author>,
+    ) -> Result<Option<Act>, Outcome> {
+        let AdminRequest::PlaceHold { name, place } = asked else { return Ok(None) };
+        if !self.env.roster.hold(name).is_some_and(|hold| hold.is_foreign_to(author)) {
+            return Ok(None);
+        }
+        let reason = "the hold is another caller's. An admin can end it with `rightlink release`";
+        let act = place.map(|_| Act::Set(crate::admin::Setting::Release(name.clone())));
+        act.map(Some).ok_or_else(|| Outcome::failed(rightlink_wire::FailureKind::Denied, reason))
+    }
+
     /// Returns the act that a request asks for, if any. One that could never be obeyed is refused, and leaves no entry.
     fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
         let Request { op, validity, .. } = request;
@@ -65,7 +81,10 @@ impl Machine {
         }
         let Op::Admin(encoded) = op else { return Ok(None) };
         let Ok(asked) = codec::decode(encoded) else { return Ok(None) };
-        let Some(act) = Act::of(&asked, self.env.me, &self.env.roster) else { return Ok(None) };
+        let act = self.takeover_by(&asked, validity.author())?;
+        let Some(act) = act.or_else(|| Act::of(&asked, self.env.me, &self.env.roster)) else {
+            return Ok(None);
+        };
         // A hold without an author came by no connection, but from a simulation that stages a race.
         if matches!(act, Act::Hold(..)) && validity.author().is_none() {
             return Ok(None);

@@ -217,6 +217,9 @@ impl Machine {
                     None => env.answer(query, Answer::NotLeader(LeaderStatus::NoMajority)),
                 }
             }
+            Message::AskLeader { ticket, ask } => {
+                self.search(crate::routing::Owner::Peer(from, ticket), ask, Deadline::NONE)
+            }
             Message::Answer { ticket, answer } => {
                 self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
             }

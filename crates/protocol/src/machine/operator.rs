@@ -69,7 +69,7 @@ impl Machine {
         let request = codec::decode(request)
             .map_err(|_| invalid(Reason::TooNew.saying(words::UNKNOWN_OPERATORS_REQUEST)));
         let request = request.and_then(|request| self.unless_late(request, deadline, validity.ticket));
-        match request.and_then(|request| self.obey(request, (client, id))) {
+        match request.and_then(|request| self.obey(request, (client, id), validity.author())) {
             Ok(Sequel::Reply(reply)) => {
                 let ticket = Some(self.tickets.issue(self.roster_lead()));
                 self.env
@@ -163,7 +163,12 @@ impl Machine {
         env.net.replies.push((client, Response { route, ..env.net.response(id, refusal) }));
     }
 
-    fn obey(&mut self, request: AdminRequest, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {
+    fn obey(
+        &mut self,
+        request: AdminRequest,
+        asker: (ClientId, u64),
+        author: Option<&rightlink_wire::Author>,
+    ) -> Result<Sequel, Outcome> {
         let roster = &self.env.roster;
         let own_roster = || Sequel::Reply(AdminReply::Roster(Box::new((**roster).clone())));
         let change = |change| Sequel::Search(Ask::Roster(change));
@@ -212,12 +217,17 @@ impl Machine {
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::PlaceHold { name, place } => {
                 roster.require(Format::V10, "a hold").map_err(invalid)?;
-                let advanced = self.env.clock.read(self.env.now);
+                // The clock of a machine that has just started is behind, and the hold would lapse too soon.
+                let starting =
+                    || Outcome::failed(FailureKind::Busy, "this machine has heard from no other yet");
+                let advanced = self.env.clock.issue(self.env.now).ok_or_else(starting)?;
+                let ext =
+                    crate::roster::HoldExt::placed_by(author.filter(|_| roster.format() >= Format::V11));
                 match place {
                     Some(place) => {
                         // No caller may take the counters where a recovery would not pass them.
-                        let place = Place { aim: place.aim.min(roster.revision_ceiling(advanced)), ..place };
-                        change(Change::Hold(name, Hold { place, advanced }))
+                        let place = Place { aim: place.aim.min(roster.furthest_aim(advanced)), ..place };
+                        change(Change::Hold(name, Hold { place, advanced, ext }))
                     }
                     None => change(Change::Set(Setting::Release(name))),
                 }

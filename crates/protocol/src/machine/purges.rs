@@ -5,7 +5,7 @@
 //! free the old pages and cover the log, and the disk clears all that is free.
 //!
 //! A leaf's past goes with it in a handoff, and may come from a machine that has not got so far. So until the purge ends, a machine
-//! goes on forgetting the past of its keys.
+//! goes on forgetting the past of its keys, unless that is known to be from after the delete.
 //!
 //! Nothing of this is saved. A machine that restarts begins again when it is next asked.
 
@@ -48,6 +48,10 @@ struct Running {
     began_at: Time,
     asked_at: Time,
     step: Step,
+    /// The keys that each replica served when it had been rewritten, and its last revision by then, which is past their delete.
+    rewritten: Vec<(RangeSet, Revision)>,
+    /// Every machine has been through the first round.
+    is_second_round: bool,
     /// The machine had a replica that had stopped when the others were done.
     leaves_remains: bool,
 }
@@ -87,7 +91,9 @@ impl Purges {
             {
                 return PurgeProgress::Waiting("is busy with other purges".into());
             }
-            self.by_id.insert(purge.id, Running::new(&purge, replicas, env.now));
+            let is_second_round = self.by_id.contains_key(&purge.id);
+            self.by_id
+                .insert(purge.id, Running { is_second_round, ..Running::new(&purge, replicas, env.now) });
         }
         let running = self.by_id.get_mut(&purge.id).expect("it has begun");
         running.asked_at = env.now;
@@ -115,9 +121,14 @@ impl Purges {
             let awaits_round = !running.wipes && matches!(running.step, Step::Done);
             env.now - running.asked_at < if awaits_round { KEPT_BETWEEN_ROUNDS } else { KEPT_UNASKED }
         });
-        for Running { keys, step, began_at, leaves_remains, .. } in self.by_id.values_mut() {
+        for Running { keys, step, rewritten, is_second_round, began_at, leaves_remains, .. } in
+            self.by_id.values_mut()
+        {
+            if *is_second_round && matches!(step, Step::Done) {
+                continue;
+            }
             for replica in replicas.iter_mut().filter(|replica| !replica.is_halted()) {
-                forget_past(keys, &mut replica.state_mut().nodes);
+                forget_past(keys, rewritten, &mut replica.state_mut().nodes);
             }
             let Step::Rewrite(rewrites) = step else { continue };
             env.hasten_background_work();
@@ -125,7 +136,16 @@ impl Purges {
                 let Some(replica) = replicas.get_mut(group).filter(|replica| !replica.is_halted()) else {
                     return false;
                 };
-                rewrite.step(keys, replica, &mut env.storage).map_err(|found| *obstacle = found).is_err()
+                if let Err(found) = rewrite.step(keys, replica, &mut env.storage) {
+                    *obstacle = found;
+                    return true;
+                }
+                let (state, mut served) = (&replica.core().state, RangeSet::default());
+                for keys in keys.iter() {
+                    state.nodes.extents_within(Level::LEAF, &keys).for_each(|extent| served.insert(&extent));
+                }
+                rewritten.push((served, state.ledger.last_revision()));
+                false
             });
             *leaves_remains =
                 replicas.iter().any(|it| it.is_halted() && it.core().state.nodes.leaf_count() > 0);
@@ -178,6 +198,8 @@ impl Running {
         });
         Running {
             step: Step::Rewrite(rewrites.collect()),
+            rewritten: Vec::new(),
+            is_second_round: false,
             keys,
             wipes: purge.wipes,
             began_at: now,
@@ -254,12 +276,20 @@ impl Rewrite {
     }
 }
 
-fn forget_past(keys: &RangeSet, nodes: &mut Nodes) {
+fn forget_past(keys: &RangeSet, rewritten: &[(RangeSet, Revision)], nodes: &mut Nodes) {
     if nodes.with_past().is_empty() {
         return;
     }
     for keys in keys.iter() {
-        let leaves = nodes.overlapping(Level::LEAF, &keys).filter(|node| node.ext.past.has_layers());
+        let is_later = |node: &Node| {
+            let Some(own) = node.fences().intersect(&keys) else { return false };
+            rewritten
+                .iter()
+                .any(|(served, revision)| served.encloses(&own) && node.ext.past.is_all_after(*revision))
+        };
+        let leaves = nodes
+            .overlapping(Level::LEAF, &keys)
+            .filter(|node| node.ext.past.has_layers() && !is_later(node));
         for (key, past) in Vec::from_iter(leaves.map(|node| (node.key(), node.ext.past.forgotten()))) {
             nodes.set_past(&key, past);
         }

@@ -92,7 +92,7 @@ impl Machine {
         }
 
         if let Op::Snapshots(request) = op {
-            return self.snapshot_rounds.begin((client, id), request, &mut self.env);
+            return self.snapshot_rounds.begin((client, id), request, deadline.at, &mut self.env);
         }
 
         if let Op::Sweep(request) = op
@@ -246,6 +246,11 @@ impl Machine {
                         &mut self.env,
                     );
                 }
+                Owner::Peer(machine, ticket) => self.env.answer_search(
+                    machine,
+                    ticket,
+                    Answer::Done { outcome: finished.outcome, found: None },
+                ),
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
                         let served = finished.found.as_ref().map(|(found, _)| &found.extent);

@@ -1,45 +1,42 @@
-//! Opening a snapshot for a client, in two rounds that each end when the keys of the groups that have answered [tile](tiling) its range.
+//! Carrying a client's request about snapshots to the groups.
 //!
-//! 1. **Collect.** Each group confirms its leader, and reports its counter. The snapshot's revision is well above them all, so it has
-//!    every write that was acknowledged before it was asked for.
-//! 2. **Pin.** Each group logs [the pin](crate::state::Pins), which takes its counter to that revision. So the snapshot has no write
-//!    that begins after it is given.
-//!
-//! Writes go on throughout, and those that a group applies before its pin are in the snapshot. If a group uses up the margin meanwhile,
-//! or dies between the rounds, the pin is released and both rounds begin again. Keeping, releasing and listing take one round.
+//! A request takes one or more *rounds*. Each asks the groups to take one step, and ends when the keys of those that have answered
+//! [tile](tiling) its range, but for the gaps. [`opening`] and [`keeping`] say which rounds there are, and what their gaps mean.
 
+mod keeping;
+mod opening;
 mod tiling;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, Level, Revision};
+use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::{
-    Epoch, Failure, FailureKind, OpenSnapshot, Outcome, Snapshot, SnapshotId, SnapshotWish, Snapshots, Stamp,
+    Epoch, Failure, FailureKind, Nonce, OpenSnapshot, Outcome, Response, SnapshotWish, Snapshots, Stamp,
 };
 
+use self::keeping::{Keeping, Listing};
+use self::opening::Opening;
 use self::tiling::{Tiling, Verdict};
+use super::requests::introduction;
 use crate::base::codec;
 use crate::base::planted::planted;
-use crate::env::{Context, Network};
+use crate::env::{Context, Env, Network};
 use crate::message::query::Ask;
 use crate::message::snapshots::{PinAsk, PinReport, PinStep};
 use crate::roster::{Stage, is_roster_group};
 use crate::routing::{Copies, Owner, PassId};
 use crate::state::Pin;
-use crate::{ClientId, Moment, Time};
+use crate::{ClientId, Format, Time};
 
-/// A snapshot's revision is a multiple of this, and at least half of it above every counter. So snapshots that are opened together
-/// mostly share their revision, and with it their history.
-const LEAP: u64 = 1 << 20;
-/// Leaps stop this far below the [ceiling](crate::roster::revision_base), which rises by a leap every 4 ms.
-const BELOW_CEILING: u64 = 1 << 29;
 /// The requests under way ask at most so many groups between them, and one party may have half of those requests.
 const MOST_QUESTIONS: usize = 8192;
 const MOST_REQUESTS: usize = 128;
-/// A group that is still too busy to answer after this long counts as down, so that it keeps nobody from the other keys (Rule 5).
-const PATIENCE: Duration = Duration::from_secs(1);
-const GIVE_UP: Duration = Duration::from_secs(4);
+/// A group that neither answers nor is known to be down is waited for during two thirds of the caller's time, within these bounds.
+/// The least outlasts an election. After that its keys count as down, so that it keeps nobody from the others (Rule 5).
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(8));
+/// A request is given up so long after its patience has ended.
+const GIVE_UP: Duration = Duration::from_secs(3);
 /// A cluster in which expiry waits for no backup can still keep a snapshot for so long.
 const ALWAYS_ALLOWED: Duration = Duration::from_secs(3600);
 /// How many of the copies' runs are looked through for the groups of a range. With more, all groups are asked.
@@ -55,22 +52,23 @@ pub struct SnapshotRounds {
 struct Request {
     /// Nobody awaits the release of a pin that was given up.
     asker: Option<(ClientId, u64)>,
-    keys: Fences,
-    /// For how long the snapshot is to be kept.
-    keep: Duration,
+    task: Task,
     began: Time,
-    /// How often the rounds have begun again.
-    restarts: u32,
+    patience: Duration,
     step: PinStep,
+    round_began: Time,
     tiling: Tiling,
     progress: Progress,
-    /// What the groups have reported in this round.
-    last_revision: Revision,
-    last_table: u32,
-    pins: BTreeMap<SnapshotId, Pin>,
-    is_late: bool,
-    /// Why the last search that failed did so.
-    trouble: Option<Failure>,
+    /// Why the last search that failed did so, and for which group.
+    trouble: Option<(Failure, GroupId)>,
+}
+
+enum Task {
+    Open(Opening),
+    Keep(Box<Keeping>),
+    List(Listing),
+    /// Its one round has no answer.
+    Drop,
 }
 
 enum Progress {
@@ -79,31 +77,67 @@ enum Progress {
     Awaiting(usize),
 }
 
+struct Round {
+    step: PinStep,
+    tiling: Tiling,
+}
+
+/// What follows a round.
+enum Sequel {
+    Reply(Outcome),
+    /// The request fails, since these keys are down. The words say what that means for it.
+    Down(Fences, &'static str),
+    /// The next round begins after this pause.
+    GoOn(Round, Duration),
+    /// The pin is given up, and this round begins.
+    Restart(Round),
+}
+
 impl SnapshotRounds {
-    pub fn begin(&mut self, asker: (ClientId, u64), request: &Snapshots, env: &mut Network) {
-        let (step, keep) = match request.wish {
-            SnapshotWish::Open(keep) => (PinStep::Collect, keep),
-            SnapshotWish::Keep(id, keep) => {
-                (PinStep::Keep(id, (!keep.is_zero()).then(|| after(keep, env))), keep)
+    pub fn begin(&mut self, asker: (ClientId, u64), request: &Snapshots, deadline: Time, env: &mut Env) {
+        if let Err(refusal) = self.admit(asker.0, request, env) {
+            return env.reply(asker.0, asker.1, refusal);
+        }
+        let nonce = if request.nonce == Nonce::NONE { env.rng.u64(1..).into() } else { request.nonce };
+        let request = &Snapshots { nonce, ..request.clone() };
+        let (task, round) = match request.wish {
+            SnapshotWish::Open(keep) => Opening::begin(request, keep, env),
+            SnapshotWish::Keep(id, span) => Keeping::begin(request, id, span, env),
+            // A pin of format 10 does not say which opening has made it.
+            SnapshotWish::Withdraw if env.format() < Format::V11 => {
+                return env.reply(asker.0, asker.1, Outcome::Snapshots(Vec::new()));
             }
-            SnapshotWish::List => (PinStep::List, Duration::ZERO),
+            SnapshotWish::Withdraw => keeping::withdraw(request),
+            SnapshotWish::List | SnapshotWish::ListReachable => Listing::begin(request),
         };
+        let patience =
+            (deadline.time_left(env.now).unwrap_or_default() * 2 / 3).clamp(PATIENCE.0, PATIENCE.1);
+        let request = Request { patience, ..Request::new(Some(asker), task, round, env.now) };
+        self.schedule(request, Duration::ZERO, env);
+    }
+
+    fn admit(&self, client: ClientId, request: &Snapshots, env: &Context) -> Result<(), Outcome> {
         let longest = env.roster.max_hold().max(ALWAYS_ALLOWED);
-        if keep > longest {
+        if matches!(request.wish, SnapshotWish::Open(keep) | SnapshotWish::Keep(_, keep) if keep > longest) {
             let seconds = longest.as_secs();
             let reason =
                 format!("a snapshot can be kept for at most {seconds} s. Raise the setting max-hold");
-            return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Invalid, reason));
+            return Err(Outcome::failed(FailureKind::Invalid, reason));
+        }
+        // Its clock has stood still while it was down, so a time that it reckoned might have passed already.
+        if env.clock.issue(env.now).is_none() {
+            return Err(Outcome::failed(FailureKind::Busy, "this machine has heard from no other yet"));
         }
         let most = MOST_REQUESTS.min(MOST_QUESTIONS.div_ceil(env.roster.groups.len()));
         let askers = self.active.values().filter_map(|other| other.asker);
-        let own = askers.filter(|(client, _)| client.party() == asker.0.party()).count();
+        let own = askers.filter(|(other, _)| other.party() == client.party()).count();
         if self.active.len() >= most || own >= most.div_ceil(2) {
-            let reason = "this machine is opening as many snapshots as it can";
-            return env.reply(asker.0, asker.1, Outcome::failed(FailureKind::Busy, reason));
+            return Err(Outcome::failed(
+                FailureKind::Busy,
+                "this machine is opening as many snapshots as it can",
+            ));
         }
-        let request = Request::new(Some(asker), request.keys(), step, keep, env);
-        self.schedule(request, Duration::ZERO, env);
+        Ok(())
     }
 
     /// Gives the request a new pass, so that late answers to the last one find nothing.
@@ -146,7 +180,8 @@ impl SnapshotRounds {
         *awaited -= 1;
         let is_last = *awaited == 0;
         request.hear(group, outcome, env.now);
-        if is_last || request.tiling.is_complete() || planted!(OneGroupOpensSnapshot) {
+        let is_over = request.tiling.is_complete() || request.is_refused() || request.is_misdirected();
+        if is_last || is_over || planted!(OneGroupOpensSnapshot) {
             self.end_pass(pass, is_cut_off, env);
         }
     }
@@ -154,90 +189,75 @@ impl SnapshotRounds {
     fn end_pass(&mut self, pass: PassId, is_cut_off: bool, env: &mut Network) {
         let mut request = self.active.remove(&pass).expect("the pass is under way");
         let is_cut_off = is_cut_off && 2 * request.tiling.dead.len() > env.roster.groups.len();
-        let verdict = if planted!(OneGroupOpensSnapshot) {
+        let verdict = if request.is_misdirected() || planted!(OneGroupOpensSnapshot) {
             Verdict::Done(Vec::new())
         } else {
-            request.tiling.end_pass()
+            request.tiling.end_pass(request.is_patient(env.now))
         };
-        let is_hopeless = request.is_refused() || env.now - request.began >= GIVE_UP;
+        let is_overdue = env.now - request.began >= request.patience + GIVE_UP;
         let outcome = match verdict {
-            Verdict::Done(gaps) if !gaps.is_empty() && (is_cut_off || gaps == [request.keys.clone()]) => {
-                request.failure(is_cut_off)
-            }
+            _ if request.is_refused() => request.failure(is_cut_off),
+            Verdict::Done(gaps) if !gaps.is_empty() && is_cut_off => request.failure(is_cut_off),
             Verdict::Done(gaps) => match request.end_round(gaps, env) {
                 Sequel::Reply(outcome) => outcome,
-                Sequel::GoOn => return self.schedule(request, Duration::ZERO, env),
-                Sequel::Restart if is_hopeless => request.failure(is_cut_off),
-                Sequel::Restart => {
-                    env.moments |= Moment::SnapshotReopened;
+                Sequel::Down(keys, meaning) => request.failure_for(keys, meaning),
+                Sequel::GoOn(round, pause) => {
+                    request.begin_round(round, env.now + pause);
+                    return self.schedule(request, pause, env);
+                }
+                Sequel::Restart(_) if is_overdue => request.failure(is_cut_off),
+                Sequel::Restart(round) => {
                     self.abandon(&request, env);
-                    request.restarts += 1;
-                    request.begin_round(PinStep::Collect, &[]);
+                    request.begin_round(round, env.now);
                     return self.schedule(request, Duration::ZERO, env);
                 }
             },
-            Verdict::AskAgainAfter(_) if is_hopeless => request.failure(is_cut_off),
+            Verdict::AskAgainAfter(_) if is_overdue => request.failure(is_cut_off),
             Verdict::AskAgainAfter(pause) => return self.schedule(request, pause, env),
         };
+        let mut route = None;
         if let Outcome::Failed(_) = outcome {
             self.abandon(&request, env);
+            // This machine may be the one that is cut off, and the only one that its client knows.
+            let group = request.trouble.as_ref().map(|&(_, group)| group);
+            route =
+                group.and_then(|group| introduction(group, env.roster.members_of(group), env)).map(Box::new);
         }
-        request.asker.into_iter().for_each(|(client, id)| env.reply(client, id, outcome.clone()));
+        if let Some((client, id)) = request.asker {
+            let response = Response { route, ..env.response(id, outcome) };
+            env.replies.push((client, response));
+        }
     }
 
-    /// Releases the request's pin, if it has one. A group that misses this releases it when its time is up.
+    /// Gives up the request's pin, if it has one. A group that misses this drops it when its time is up.
     fn abandon(&mut self, request: &Request, env: &mut Network) {
         if let PinStep::Pin(pin) = &request.step {
-            let step = PinStep::Keep(pin.snapshot.id, None);
-            self.schedule(
-                Request::new(None, request.keys.clone(), step, Duration::ZERO, env),
-                Duration::ZERO,
-                env,
-            );
+            let round = Round::new(PinStep::Keep(pin.snapshot.id, None), &pin.snapshot.keys, &[]);
+            self.schedule(Request::new(None, Task::Drop, round, env.now), Duration::ZERO, env);
         }
     }
 }
 
-/// What follows a round.
-enum Sequel {
-    Reply(Outcome),
-    /// The request has been made ready for its next round.
-    GoOn,
-    Restart,
+impl Round {
+    /// Nobody need answer for the `gaps`.
+    fn new(step: PinStep, keys: &Fences, gaps: &[Fences]) -> Round {
+        Round { step, tiling: Tiling::new(keys.clone(), gaps) }
+    }
 }
 
 impl Request {
-    fn new(
-        asker: Option<(ClientId, u64)>,
-        keys: Fences,
-        step: PinStep,
-        keep: Duration,
-        env: &Context,
-    ) -> Request {
-        Request {
-            asker,
-            tiling: Tiling::new(keys.clone(), &[], BTreeSet::new()),
-            keys,
-            keep,
-            began: env.now,
-            restarts: 0,
-            step,
-            progress: Progress::Due(env.now),
-            last_revision: Revision::NONE,
-            last_table: env.roster.tables().last_number(),
-            pins: BTreeMap::new(),
-            is_late: false,
-            trouble: None,
-        }
+    fn new(asker: Option<(ClientId, u64)>, task: Task, Round { step, tiling }: Round, now: Time) -> Request {
+        let (patience, progress) = (PATIENCE.0, Progress::Due(now));
+        Request { asker, task, began: now, patience, step, round_began: now, tiling, progress, trouble: None }
     }
 
-    fn begin_round(&mut self, step: PinStep, gaps: &[Fences]) {
-        self.tiling = Tiling::new(self.keys.clone(), gaps, std::mem::take(&mut self.tiling.dead));
-        (self.step, self.is_late) = (step, false);
+    fn begin_round(&mut self, Round { step, mut tiling }: Round, at: Time) {
+        tiling.dead = std::mem::take(&mut self.tiling.dead);
+        (self.step, self.tiling, self.round_began) = (step, tiling, at);
     }
 
     fn begin_pass(&mut self, pass: PassId, copies: &Copies, searches: &mut Vec<(Owner, Ask)>, env: &Context) {
-        let hinted = self.tiling.is_first_pass().then(|| homes_of(&self.keys, copies)).flatten();
+        let hinted = self.tiling.is_first_pass().then(|| homes_of(self.tiling.keys(), copies)).flatten();
         let (keys, wants_extents) = self.tiling.begin_pass();
         let born = env.roster.groups.iter().filter(|(_, entry)| entry.stage != Stage::Unborn);
         let groups = born.map(|(&group, _)| group).filter(|group| {
@@ -247,94 +267,84 @@ impl Request {
         });
         let before = searches.len();
         searches.extend(groups.map(|group| {
-            let ask = PinAsk { group, keys: keys.clone(), wants_extents, step: self.step.clone() };
+            let keys = self.tiling.rest_for(group, &keys);
+            let ask = PinAsk { group, keys, wants_extents, step: self.step.clone() };
             (Owner::Round(pass, group), Ask::Pin(Box::new(ask)))
         }));
         self.progress = Progress::Awaiting(searches.len() - before);
     }
 
     fn hear(&mut self, group: GroupId, outcome: Outcome, now: Time) {
-        let report = if let Outcome::Admin(report) = &outcome {
-            codec::decode::<PinReport>(report).ok()
-        } else {
-            None
-        };
-        if let Some(report) = report {
-            self.tiling.hear(&report);
-            self.last_revision = self.last_revision.max(report.last_revision);
-            self.last_table = self.last_table.max(report.last_table);
-            self.is_late |= report.is_late && report.coverage != 0;
-            for pin in report.pins {
-                let known = self.pins.entry(pin.snapshot.id).or_insert_with(|| pin.clone());
-                known.until = known.until.max(pin.until);
-            }
-            return;
-        }
-        let Outcome::Failed(failure) = outcome else { return self.tiling.note_straggler() };
-        match failure.kind {
-            FailureKind::Unavailable | FailureKind::DiskFull => _ = self.tiling.dead.insert(group),
-            kind if kind != FailureKind::Invalid && now - self.began >= PATIENCE => {
-                _ = self.tiling.dead.insert(group)
+        match outcome {
+            Outcome::Admin(report) => match codec::decode::<PinReport>(&report) {
+                Ok(report) if self.task.hear(&report) => self.tiling.hear(group, report),
+                _ => self.tiling.note_straggler(),
+            },
+            Outcome::Failed(failure) => {
+                let is_down = matches!(failure.kind, FailureKind::Unavailable | FailureKind::DiskFull);
+                if is_down || !self.is_patient(now) {
+                    self.tiling.dead.insert(group);
+                } else {
+                    self.tiling.note_straggler();
+                }
+                self.trouble = Some((failure, group));
             }
             _ => self.tiling.note_straggler(),
         }
-        if !self.is_refused() {
-            self.trouble = Some(failure);
-        }
+    }
+
+    fn is_patient(&self, now: Time) -> bool {
+        now < self.round_began + self.patience
     }
 
     /// Whether a group has given an answer that asking again would not change.
     fn is_refused(&self) -> bool {
-        self.trouble.as_ref().is_some_and(|failure| failure.kind == FailureKind::Invalid)
+        let kind = self.trouble.as_ref().map(|(failure, _)| failure.kind);
+        matches!(kind, Some(FailureKind::Invalid | FailureKind::Denied))
+    }
+
+    /// Whether the round has turned out to be over the wrong keys, so that nobody else is waited for.
+    fn is_misdirected(&self) -> bool {
+        matches!(&self.task, Task::Keep(keeping) if keeping.has_found_other_keys())
     }
 
     fn end_round(&mut self, gaps: Vec<Fences>, env: &mut Network) -> Sequel {
-        let now = env.clock.read(env.now);
-        let shown = |Pin { snapshot, until, .. }| OpenSnapshot {
-            snapshot,
-            time_left: Duration::from_millis(Stamp::max(until, now).0 - now.0),
-        };
-        match &self.step {
-            PinStep::Collect => {
-                let revision = Revision(
-                    (self.last_revision.0 + ((LEAP / 2) << self.restarts.min(4))).next_multiple_of(LEAP),
-                );
-                let ceiling = env.roster.revision_ceiling(now);
-                if self.last_revision <= ceiling && revision.0 + BELOW_CEILING > ceiling.0 {
-                    let reason = "snapshots are being opened faster than the cluster allows";
-                    return Sequel::Reply(Outcome::failed(FailureKind::Overloaded, reason));
-                }
-                let snapshot = Snapshot {
-                    id: SnapshotId(env.rng.u64(1..)),
-                    revision,
-                    epoch: epoch_of(env),
-                    keys: self.keys.clone(),
-                    gaps: gaps.clone(),
-                    opened_at: env.time_of_day.0,
-                };
-                let pin = Pin { snapshot, until: after(self.keep, env), last_table: self.last_table };
-                self.begin_round(PinStep::Pin(Box::new(pin)), &gaps);
-                Sequel::GoOn
-            }
-            PinStep::Pin(_) if self.is_late || !(gaps.is_empty() || planted!(UnpinnedKeysAreNoGap)) => {
-                Sequel::Restart
-            }
-            PinStep::Pin(pin) => Sequel::Reply(Outcome::Snapshots(vec![shown((**pin).clone())])),
-            PinStep::Keep(..) | PinStep::List => {
-                let pins = std::mem::take(&mut self.pins).into_values();
-                let mut all =
-                    Vec::from_iter(pins.filter(|pin| pin.snapshot.epoch == epoch_of(env)).map(shown));
-                all.sort_by_key(|open| (open.snapshot.revision, open.snapshot.opened_at));
-                Sequel::Reply(Outcome::Snapshots(all))
-            }
+        match &mut self.task {
+            Task::Open(opening) => opening.end_round(&self.step, gaps, env),
+            Task::Keep(keeping) => keeping.end_round(gaps, env),
+            Task::List(listing) => listing.end_round(gaps, env),
+            Task::Drop => Sequel::Reply(Outcome::Snapshots(Vec::new())),
         }
     }
 
     fn failure(&self, is_cut_off: bool) -> Outcome {
         let moving =
             || Failure::new(FailureKind::Busy, "keys kept moving between groups, or being written too fast");
-        let failure = self.trouble.clone().unwrap_or_else(moving);
-        Outcome::Failed(Failure { may_be_cut_off: is_cut_off, range: None, ..failure })
+        let failure = self.trouble.clone().map_or_else(moving, |(failure, _)| failure);
+        // Places come free, so the caller may try again.
+        let has_no_place = failure.kind == FailureKind::Invalid && matches!(self.step, PinStep::Pin(_));
+        let kind = if has_no_place { FailureKind::Overloaded } else { failure.kind };
+        Outcome::Failed(Failure { kind, may_be_cut_off: is_cut_off, range: None, ..failure })
+    }
+
+    fn failure_for(&self, keys: Fences, meaning: &str) -> Outcome {
+        let cause =
+            self.trouble.as_ref().map_or("its group does not answer", |(failure, _)| &failure.message);
+        let failure = Failure::new(FailureKind::Unavailable, format!("{meaning}, since {cause}"));
+        Outcome::Failed(Failure { range: Some(keys), ..failure })
+    }
+}
+
+impl Task {
+    /// Takes a group's report. Returns false if the group has yet to take the step for the keys that it names.
+    fn hear(&mut self, report: &PinReport) -> bool {
+        match self {
+            Task::Open(opening) => opening.hear(report),
+            Task::Keep(keeping) => return keeping.hear(report),
+            Task::List(listing) => listing.hear(report),
+            Task::Drop => {}
+        }
+        true
     }
 }
 
@@ -342,9 +352,9 @@ fn epoch_of(env: &Context) -> Epoch {
     Epoch { cluster: env.roster.cluster.0, recovery: u16::from(env.roster.recoveries()).into() }
 }
 
-/// Returns what the cluster's clock will show after this `span`.
-fn after(span: Duration, env: &Context) -> Stamp {
-    Stamp(env.clock.read(env.now).0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
+fn shown(Pin { snapshot, until, .. }: Pin, env: &Context) -> OpenSnapshot {
+    let now = env.clock.read(env.now);
+    OpenSnapshot { snapshot, time_left: Duration::from_millis(Stamp::max(until, now).0 - now.0) }
 }
 
 /// Returns the groups in which this machine believes the keys to be, unless they may as well be all.

@@ -150,6 +150,11 @@ pub(crate) enum Message {
     },
     /// It needs format 10.
     Ballast(Box<heartbeat::Ballast>),
+    /// Has a member make a search for a machine that cannot reach the group's leader, and answer it as a query. It needs format 11.
+    AskLeader {
+        ticket: Ticket,
+        ask: Ask,
+    },
 }
 
 impl Envelope {

@@ -343,6 +343,11 @@ impl Ask {
         }
     }
 
+    /// Whether another machine may ask it on this one's behalf. It must be harmless to repeat, and need no receipt and no deadline.
+    pub fn may_go_round(&self) -> bool {
+        matches!(self, Ask::Pin(_))
+    }
+
     /// What a recovery wants read, if this is such a request.
     pub fn listing(&self) -> Option<&Listing> {
         let Ask::Recover(_, request) = self else { return None };

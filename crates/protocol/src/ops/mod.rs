@@ -269,7 +269,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             Applied::Nothing
         }
         Command::Index(command) => command.apply(at, state),
-        Command::Pin(command) => command.apply(&mut state.ledger),
+        Command::Pin(command) => command.apply(state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),

@@ -56,6 +56,8 @@ pub enum Owner {
     Backlog(PassId, Option<GroupId>),
     /// A pass of a round about a snapshot, and the group that this search asks.
     Round(PassId, GroupId),
+    /// A search of another machine, which cannot reach the leader itself.
+    Peer(MachineId, Ticket),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -34,7 +34,7 @@ pub use self::leaves::past::Past;
 pub use self::leaves::redo::RedoBatches;
 pub use self::leaves::view::{Source, View};
 pub use self::lineage::{Descent, Members};
-pub use self::pins::{Pin, Pins};
+pub use self::pins::{Pin, PinExt, PinOrder, Pins};
 pub use self::progress::Progress;
 pub use self::rebuilt::RebuiltRanges;
 pub use self::removals::{Cause, PassedNotes, RemovalNotes};

@@ -5,9 +5,10 @@
 //! the counter. They say only what is wanted: whether a leaf can still be read at a snapshot is for [its own past](super::Past) to say.
 
 use rightlink_tree::{Fences, Revision};
-use rightlink_wire::{Snapshot, SnapshotId, Stamp};
+use rightlink_wire::{Nonce, Requester, Snapshot, SnapshotId, SnapshotOwner, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::base::extension::extension;
 use crate::codec;
 
 /// Every checkpoint saves them all. Snapshots of a part of the keys may take only three quarters of either limit, so that a caller
@@ -15,22 +16,93 @@ use crate::codec;
 const MOST_PINS: usize = 256;
 const MOST_BYTES: usize = 1 << 20;
 
+/// An owner gets another place, or more bytes, only while it has less than this many times what is still free.
+const HELD_PER_FREE: usize = 3;
+/// A pin remembers so many of the requests that have kept it.
+const MOST_KEEPS: usize = 8;
+/// The size of all the [releases](Release) that a group remembers.
+const MOST_BYTES_OF_RELEASES: usize = 64 << 10;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Pin {
     pub snapshot: Snapshot,
     /// It is released once the cluster's clock has passed this.
     pub until: Stamp,
     /// Tables with greater numbers were made after it.
     pub last_table: u32,
+    #[serde(skip)]
+    pub ext: PinExt,
+}
+
+extension! {
+    pub struct PinExt for Pin {
+        /// This and the others need format 11.
+        1 => pub owner: SnapshotOwner,
+        /// The nonce of the request that opened it. Pins with the same are *twins*, and their client has been given one at most.
+        2 => pub opening: Nonce,
+        /// The nonces of the latest requests that have kept it, oldest first.
+        3 => pub keeps: Vec<Nonce>,
+    }
 }
 
 /// It is empty before format 10.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Pins {
     /// In the order of their revisions.
     held: Vec<Held>,
-    /// The latest that were released before their time. A handoff or a slow message would otherwise bring one back.
+    /// The latest that were given up before their time. A handoff or a slow message would otherwise bring one back.
     released: Vec<SnapshotId>,
+    #[serde(skip)]
+    ext: PinsExt,
+}
+
+extension! {
+    pub struct PinsExt for Pins {
+        /// The latest, oldest first. They need format 11.
+        1 => releases: Vec<Release>,
+    }
+}
+
+/// What a client's request to keep or release is about.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PinOrder {
+    /// Without one, it is about all that the opening with the same nonce has made.
+    pub snapshot: Option<SnapshotId>,
+    pub by: Requester,
+    pub nonce: Nonce,
+}
+
+/// A release that the group has applied. It keeps the pin from coming back, and lets a repeat get the same answer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Release {
+    order: PinOrder,
+    /// The pin that it has ended, if that was open.
+    ended: Option<Pin>,
+    /// When it may be forgotten.
+    until: Stamp,
+}
+
+impl Pin {
+    fn is_twin_of(&self, other: &Pin) -> bool {
+        self.ext.opening != Nonce::NONE
+            && (self.ext.opening, self.ext.owner) == (other.ext.opening, other.ext.owner)
+            && self.snapshot.id != other.snapshot.id
+    }
+
+    /// Whether it has had the last keep that this other copy has had.
+    fn is_as_recent_as(&self, other: &Pin) -> bool {
+        other.ext.keeps.last().is_none_or(|last| self.ext.keeps.contains(last))
+    }
+}
+
+impl PinOrder {
+    /// Whether it is about this pin, and its author may end that.
+    pub fn ends(&self, pin: &Pin) -> bool {
+        self.by.may_end(pin.ext.owner)
+            && self.snapshot.map_or(pin.ext.opening == self.nonce, |id| id == pin.snapshot.id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,9 +113,10 @@ struct Held {
 }
 
 impl Pins {
-    pub const NONE: &Pins = &Pins { held: Vec::new(), released: Vec::new() };
+    pub const NONE: &Pins =
+        &Pins { held: Vec::new(), released: Vec::new(), ext: PinsExt { releases: Vec::new() } };
 
-    pub fn iter(&self) -> impl Iterator<Item = &Pin> {
+    pub fn iter(&self) -> impl Iterator<Item = &Pin> + Clone {
         self.held.iter().map(|held| &held.pin)
     }
 
@@ -61,16 +134,24 @@ impl Pins {
         self.held.last().map(|held| held.pin.snapshot.revision)
     }
 
-    /// Returns the greatest of their revisions that is at most `bound`.
-    pub fn latest_up_to(&self, bound: Revision) -> Option<Revision> {
-        let below = &self.held[..self.held.partition_point(|held| held.pin.snapshot.revision <= bound)];
-        below.last().map(|held| held.pin.snapshot.revision)
-    }
-
     pub fn has_room_for(&self, pin: &Pin) -> bool {
         let quarters = if pin.snapshot.keys == Fences::all() { 4 } else { 3 };
-        let bytes = codec::encoded_len(self) + codec::encoded_len(pin);
-        self.held.len() < MOST_PINS / 4 * quarters && bytes <= MOST_BYTES / 4 * quarters
+        let size = codec::encoded_len(&(&self.held, &self.released)) + codec::encoded_len(pin);
+        let places = (MOST_PINS / 4 * quarters).saturating_sub(self.held.len());
+        let Some(bytes) = (MOST_BYTES / 4 * quarters).checked_sub(size) else { return false };
+        let is_own =
+            |other: &&Pin| other.ext.owner == pin.ext.owner && pin.ext.owner != SnapshotOwner::NOBODY;
+        let own = || self.iter().filter(is_own);
+        own().count() < HELD_PER_FREE * places
+            && own().map(codec::encoded_len).sum::<usize>() <= HELD_PER_FREE * bytes
+    }
+
+    /// Whether the pin's client no longer waits for it, since it has withdrawn the opening, or has kept or released a twin.
+    pub fn is_unwanted(&self, pin: &Pin) -> bool {
+        let kept = self.iter().filter(|other| !other.ext.keeps.is_empty());
+        let ended = self.ext.releases.iter().filter_map(|release| release.ended.as_ref());
+        kept.chain(ended).any(|other| other.is_twin_of(pin))
+            || self.ext.releases.iter().any(|release| release.order.ends(pin))
     }
 
     /// Adds a pin to a group whose last revision is `counter`, which the caller must then take to the snapshot's.
@@ -78,8 +159,19 @@ impl Pins {
         if self.released.contains(&pin.snapshot.id) {
             return;
         }
-        if let Some(held) = self.held.iter_mut().find(|held| held.pin.snapshot.id == pin.snapshot.id) {
-            held.pin.until = held.pin.until.max(pin.until);
+        if let Some(release) = self.ext.releases.iter_mut().find(|release| release.order.ends(&pin)) {
+            // Its keys were on their way here when it was released.
+            release.ended.get_or_insert(pin);
+            return;
+        }
+        if let Some(Held { pin: own, .. }) =
+            self.held.iter_mut().find(|held| held.pin.snapshot.id == pin.snapshot.id)
+        {
+            match (own.is_as_recent_as(&pin), pin.is_as_recent_as(own)) {
+                (true, false) => {}
+                (false, true) => *own = pin,
+                _ => own.until = own.until.max(pin.until),
+            }
             return;
         }
         let revision = pin.snapshot.revision;
@@ -111,16 +203,76 @@ impl Pins {
             .for_each(|held| held.pin.until = until);
     }
 
-    pub fn release(&mut self, id: SnapshotId) {
-        self.held.retain(|held| held.pin.snapshot.id != id);
+    /// Keeps the pin until then, unless the order is a repeat. Anybody who has its id may prolong it.
+    pub fn keep(&mut self, order: PinOrder, until: Stamp) {
+        let Some(Held { pin, .. }) =
+            self.held.iter_mut().find(|held| Some(held.pin.snapshot.id) == order.snapshot)
+        else {
+            return;
+        };
+        if pin.ext.keeps.contains(&order.nonce) {
+            return;
+        }
+        pin.until = if order.by.may_end(pin.ext.owner) { until } else { pin.until.max(until) };
+        pin.ext.keeps.drain(..(pin.ext.keeps.len() + 1).saturating_sub(MOST_KEEPS));
+        pin.ext.keeps.push(order.nonce);
+        let pin = pin.clone();
+        self.give_up_twins_of(&pin);
+    }
+
+    /// Carries out a release, and remembers it until then. A pin that `is_open` in no way here counts as ended already.
+    pub fn release(&mut self, order: PinOrder, until: Stamp, is_open: impl Fn(&Pin) -> bool) {
+        if self.ext.releases.iter().any(|release| release.order == order) {
+            return;
+        }
+        let ended =
+            Vec::from_iter(self.held.extract_if(.., |held| order.ends(&held.pin)).map(|held| held.pin));
+        ended.iter().for_each(|pin| self.give_up_twins_of(pin));
+        let releases = &mut self.ext.releases;
+        releases.push(Release { order, ended: ended.into_iter().find(is_open), until });
+        while releases.len() > MOST_PINS
+            || (releases.len() > 1 && codec::encoded_len(releases) > MOST_BYTES_OF_RELEASES)
+        {
+            releases.remove(0);
+        }
+    }
+
+    /// Returns the pin that this release has ended.
+    pub fn ended_by(&self, order: &PinOrder) -> Option<&Pin> {
+        self.ext.releases.iter().find(|release| release.order == *order)?.ended.as_ref()
+    }
+
+    fn give_up_twins_of(&mut self, pin: &Pin) {
+        for id in
+            Vec::from_iter(self.iter().filter(|other| other.is_twin_of(pin)).map(|twin| twin.snapshot.id))
+        {
+            self.give_up(id);
+        }
+    }
+
+    /// Drops the pin for good.
+    pub fn give_up(&mut self, id: SnapshotId) {
+        self.retain(|pin| pin.snapshot.id != id);
         if !self.released.contains(&id) {
             self.released.drain(..(self.released.len() + 1).saturating_sub(MOST_PINS));
             self.released.push(id);
         }
     }
 
-    /// Releases those whose time had run out by `now`.
+    /// Drops the other pins, which a handoff may bring back.
+    pub fn retain(&mut self, stays: impl Fn(&Pin) -> bool) {
+        self.held.retain(|held| stays(&held.pin));
+    }
+
+    /// Whether it is time to [lapse](Pins::lapse) something.
+    pub fn is_due(&self, now: Stamp) -> bool {
+        self.iter().any(|pin| pin.until < now)
+            || self.ext.releases.last().is_some_and(|last| last.until < now)
+    }
+
+    /// Drops the pins and releases whose time had run out by `now`.
     pub fn lapse(&mut self, now: Stamp) {
-        self.held.retain(|held| held.pin.until >= now);
+        self.retain(|pin| pin.until >= now);
+        self.ext.releases.retain(|release| release.until >= now);
     }
 }

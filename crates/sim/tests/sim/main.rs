@@ -60,6 +60,7 @@ mod slow_handoffs;
 mod slow_machines;
 mod small_zones;
 #[cfg(debug_assertions)]
+mod snapshot_requests;
 mod sole_voters;
 mod status;
 mod surges;

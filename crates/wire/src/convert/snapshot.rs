@@ -8,30 +8,40 @@ use crate::proto::at_snapshot::Read;
 use crate::proto::request::Op as ProtoOp;
 use crate::proto::snapshots::{Keep, Wish};
 use crate::{
-    AtSnapshot, Epoch, Op, OpenSnapshot, Revision, Snapshot, SnapshotId, SnapshotWish, Snapshots, proto,
+    AtSnapshot, Epoch, Op, OpenSnapshot, Requester, Revision, Snapshot, SnapshotId, SnapshotOwner,
+    SnapshotWish, Snapshots, proto,
 };
 
 fn millis(span: Duration) -> u64 {
     span.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX)
 }
 
-pub(super) fn request_to_proto(Snapshots { from, to, wish }: Snapshots) -> proto::Snapshots {
+pub(super) fn request_to_proto(
+    Snapshots { from, to, wish, nonce, requester }: Snapshots,
+) -> proto::Snapshots {
     let wish = match wish {
         SnapshotWish::Open(keep) => Wish::OpenForMs(millis(keep)),
         SnapshotWish::Keep(id, span) => Wish::Keep(Keep { snapshot: id.0, for_ms: millis(span) }),
         SnapshotWish::List => Wish::List(proto::Empty {}),
+        SnapshotWish::Withdraw => Wish::Withdraw(proto::Empty {}),
+        SnapshotWish::ListReachable => Wish::ListReachable(proto::Empty {}),
     };
-    proto::Snapshots { from, to, wish: Some(wish) }
+    let Requester { owner, is_admin } = requester;
+    proto::Snapshots { from, to, wish: Some(wish), nonce: nonce.into(), owner: owner.0, is_admin }
 }
 
 /// Returns `None` for a wish that only a later release knows.
-pub(super) fn request_from_proto(proto::Snapshots { from, to, wish }: proto::Snapshots) -> Option<Snapshots> {
+pub(super) fn request_from_proto(request: proto::Snapshots) -> Option<Snapshots> {
+    let proto::Snapshots { from, to, wish, nonce, owner, is_admin } = request;
     let wish = match wish? {
         Wish::OpenForMs(ms) => SnapshotWish::Open(Duration::from_millis(ms)),
         Wish::Keep(keep) => SnapshotWish::Keep(SnapshotId(keep.snapshot), Duration::from_millis(keep.for_ms)),
         Wish::List(_) => SnapshotWish::List,
+        Wish::Withdraw(_) => SnapshotWish::Withdraw,
+        Wish::ListReachable(_) => SnapshotWish::ListReachable,
     };
-    Some(Snapshots { from, to, wish })
+    let requester = Requester { owner: SnapshotOwner(owner), is_admin };
+    Some(Snapshots { from, to, wish, nonce: nonce.into(), requester })
 }
 
 pub(super) fn read_to_proto(AtSnapshot { snapshot, op, wants_differences }: AtSnapshot) -> proto::AtSnapshot {

@@ -9,8 +9,9 @@ use rightlink_tree::{Fences, Record, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Changes, Cost, Declaration, Epoch, Keys, Op, Server};
+use crate::Nonce;
 
-/// Names a snapshot. It is drawn at random, and whoever knows it may release the snapshot. As text it is 16 hexadecimal digits.
+/// Names a snapshot. It cannot be guessed. As text it is 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SnapshotId(pub u64);
 
@@ -42,16 +43,51 @@ pub struct Snapshots {
     /// It is above `from`. `None` is the end of the key space.
     pub to: Option<Bytes>,
     pub wish: SnapshotWish,
+    /// It is the same in every attempt of one request, so that repeats take no further effect. Machines pass no such request to one
+    /// another, so this and the next have no place in their format.
+    #[serde(skip)]
+    pub nonce: Nonce,
+    /// Whoever takes the request from a connection sets this. It believes only what a proxy or a machine has set.
+    #[serde(skip)]
+    pub requester: Requester,
+}
+
+/// Who asks to open, keep or release a snapshot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Requester {
+    pub owner: SnapshotOwner,
+    pub is_admin: bool,
+}
+
+/// A hash of the name in a certificate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOwner(pub u64);
+
+impl SnapshotOwner {
+    /// Owns the snapshots that are opened without TLS, or before format 11.
+    pub const NOBODY: SnapshotOwner = SnapshotOwner(0);
+}
+
+impl Requester {
+    /// Whether it may release or shorten a snapshot of this owner.
+    pub fn may_end(self, owner: SnapshotOwner) -> bool {
+        self.is_admin || owner == self.owner || owner == SnapshotOwner::NOBODY
+    }
 }
 
 /// Each is answered with the snapshots that it has found or made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotWish {
-    /// Opens one, and keeps it for so long.
+    /// Opens one, and keeps it for so long. Each attempt may open another, and keeping or releasing one of them ends the rest.
     Open(Duration),
-    /// Keeps it for so long from now on. No time at all releases it.
+    /// Keeps all of it for so long from now on, whatever keys the request names. No time at all releases it.
     Keep(SnapshotId, Duration),
+    /// It fails if some range is down, whose snapshots would be missing.
     List,
+    /// Ends whatever the opening with this request's nonce has made or may yet make.
+    Withdraw,
+    /// Lists the snapshots of the ranges that are up.
+    ListReachable,
 }
 
 /// A lookup, a scan, a summary or a page of the feed that is answered as of a snapshot.
@@ -81,11 +117,18 @@ impl Snapshot {
             lows.zip(highs).filter_map(|(low, high)| Some(Fences::new(low?, high.map(|key| &key[..]))));
         ranges.filter(|range| !range.is_empty())
     }
+
+    /// Cuts its range and its gaps to the parts that `narrow` leaves. Returns false if nothing is left of the range.
+    pub fn narrow(&mut self, narrow: impl Fn(Fences) -> Option<Fences>) -> bool {
+        self.gaps = self.gaps.drain(..).filter_map(&narrow).collect();
+        narrow(self.keys.clone()).map(|keys| self.keys = keys).is_some()
+    }
 }
 
 impl Snapshots {
     pub fn of(keys: &Fences, wish: SnapshotWish) -> Snapshots {
-        Snapshots { from: keys.low.clone().into(), to: keys.high.key().cloned().map(Bytes::from), wish }
+        let (from, to) = (keys.low.clone().into(), keys.high.key().cloned().map(Bytes::from));
+        Snapshots { from, to, wish, nonce: Nonce::NONE, requester: Requester::default() }
     }
 
     pub fn keys(&self) -> Fences {
@@ -97,8 +140,11 @@ impl Snapshots {
         Declaration {
             name: "a snapshot",
             keys: Keys::Within { from: &self.from, to: self.to.as_ref() },
-            // A list gives away the ids, by which others' snapshots could be released.
-            access: if self.wish == SnapshotWish::List { Access::Operate } else { Access::Read },
+            // A list shows others' ids and bounds.
+            access: match self.wish {
+                SnapshotWish::List | SnapshotWish::ListReachable => Access::Operate,
+                SnapshotWish::Open(_) | SnapshotWish::Keep(..) | SnapshotWish::Withdraw => Access::Read,
+            },
             cost: Cost::Walk,
             is_load: false,
             server: Server::Machine,
@@ -112,6 +158,9 @@ impl Snapshots {
         }
         match self.wish {
             SnapshotWish::Open(keep) if keep.is_zero() => Err("a snapshot must be kept for some time".into()),
+            SnapshotWish::Withdraw if self.nonce == Nonce::NONE => {
+                Err("a withdrawal needs the nonce of the opening".into())
+            }
             _ => Ok(()),
         }
     }
@@ -154,6 +203,13 @@ impl AtSnapshot {
 }
 
 impl Op {
+    /// Whether it asks for pages of the feed at a snapshot. Those are only for backups, which go by no table's name.
+    #[inline]
+    pub fn is_feed_at_snapshot(&self) -> bool {
+        let read = if let Op::Sweep(sweep) = self { &sweep.read } else { self };
+        matches!(read.changes(), Some((_, Some(_))))
+    }
+
     /// Returns its request for a page of the feed, if it is one, and the snapshot at which that is made.
     #[inline]
     pub fn changes(&self) -> Option<(&Changes, Option<&AtSnapshot>)> {

@@ -160,10 +160,8 @@ impl Outcome {
                 page.leave(table);
                 leave_cursor(&mut page.end);
             }
-            Outcome::Snapshots(snapshots) => snapshots.retain_mut(|OpenSnapshot { snapshot, .. }| {
-                snapshot.gaps = snapshot.gaps.iter().filter_map(|gap| table.own_part(gap)).collect();
-                table.own_part(&snapshot.keys).map(|own| snapshot.keys = own).is_some()
-            }),
+            Outcome::Snapshots(snapshots) => snapshots
+                .retain_mut(|OpenSnapshot { snapshot, .. }| snapshot.narrow(|keys| table.own_part(&keys))),
             Outcome::Swept(swept) => match &mut **swept {
                 Swept::Groups(all) => all.keys = table.own_part(&all.keys).unwrap_or_else(Fences::all),
                 Swept::Pages { pages, next } => {

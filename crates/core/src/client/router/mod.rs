@@ -247,9 +247,16 @@ impl<T> Router<T> {
         self.accept(now, Call { op, waits_until: *deadlines.end(), deadlines, is_patient: true, tag });
     }
 
-    fn accept(&mut self, now: Time, call: Call<T>) {
+    fn accept(&mut self, now: Time, mut call: Call<T>) {
         match call.op.validate() {
-            Ok(()) => self.offer(now, now, call),
+            Ok(()) => {
+                if let Op::Snapshots(request) = &mut call.op
+                    && request.nonce == rightlink_wire::Nonce::NONE
+                {
+                    request.nonce = self.session.next_nonce();
+                }
+                self.offer(now, now, call)
+            }
             Err(reason) => self.end_unsent(call.tag, Error::Invalid(reason.into())),
         }
     }

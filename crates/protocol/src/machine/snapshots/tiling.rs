@@ -2,15 +2,15 @@
 //!
 //! A *pass* asks each group once. The first passes compare checksums, which are small however many extents the groups have. A leaf
 //! that is between two groups spoils one, and so does a dead group. Later passes have the groups list their ranges, and what is then
-//! still missing beside a dead group is a gap.
+//! still missing beside a dead group is a gap, unless it is on its way to a live one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, RangeSet, shared_len};
+use rightlink_tree::{Fences, GroupId, Key, RangeSet, shared_len};
 
 use crate::message::snapshots::PinReport;
-use crate::ops::records::pins::checksum;
+use crate::ops::records::pins::{MOST_EXTENTS, checksum};
 
 const PASSES_BY_CHECKSUM: u16 = 3;
 /// Each pause is so much longer than the last. The first are shorter than most handoffs.
@@ -27,10 +27,14 @@ pub struct Tiling {
     missing_sum: u32,
     /// The keys that no list has had, once groups are asked for lists.
     missing: Option<RangeSet>,
-    /// What was missing after the pass before.
+    /// What was missing after the pass before, unless that pass had a cause for it.
     missing_before: Option<RangeSet>,
     /// Some group that is not dead has failed to answer in this pass.
     has_straggler: bool,
+    /// The runs that groups have let go of in this pass, each with its receiver.
+    leaving: Vec<(Fences, GroupId)>,
+    /// Where the lists go on that were too long for one report.
+    resume_at: BTreeMap<GroupId, Key>,
 }
 
 pub enum Verdict {
@@ -41,15 +45,17 @@ pub enum Verdict {
 
 impl Tiling {
     /// Nobody need answer for the `gaps`.
-    pub fn new(keys: Fences, gaps: &[Fences], dead: BTreeSet<GroupId>) -> Tiling {
+    pub fn new(keys: Fences, gaps: &[Fences]) -> Tiling {
         let mut tiling = Tiling {
             keys,
-            dead,
+            dead: BTreeSet::new(),
             passes: 0,
             missing_sum: 0,
             missing: None,
             missing_before: None,
             has_straggler: false,
+            leaving: Vec::new(),
+            resume_at: BTreeMap::new(),
         };
         if !gaps.is_empty() {
             let missing = tiling.ask_for_lists();
@@ -58,7 +64,12 @@ impl Tiling {
         tiling
     }
 
-    fn ask_for_lists(&mut self) -> &mut RangeSet {
+    pub fn keys(&self) -> &Fences {
+        &self.keys
+    }
+
+    /// Has the groups list their ranges from the next pass on. Returns what is missing.
+    pub fn ask_for_lists(&mut self) -> &mut RangeSet {
         self.missing.get_or_insert_with(|| {
             let mut all = RangeSet::default();
             all.insert(&self.keys);
@@ -73,6 +84,7 @@ impl Tiling {
     /// Begins a pass. Returns the keys to ask about, and whether to ask for lists.
     pub fn begin_pass(&mut self) -> (Fences, bool) {
         (self.passes, self.has_straggler) = (self.passes + 1, false);
+        self.leaving.clear();
         self.missing_sum = checksum([self.keys.clone()].into_iter());
         let hull = self.missing.as_ref().and_then(|missing| {
             missing.iter().reduce(|first, last| Fences { low: first.low, high: last.high })
@@ -80,11 +92,22 @@ impl Tiling {
         (hull.unwrap_or_else(|| self.keys.clone()), self.missing.is_some())
     }
 
-    pub fn hear(&mut self, report: &PinReport) {
+    /// Returns those of a pass's keys that this group is to be asked about.
+    pub fn rest_for(&self, group: GroupId, keys: &Fences) -> Fences {
+        let rest = self.resume_at.get(&group).and_then(|low| keys.intersect(&Fences::new(low, None)));
+        rest.unwrap_or_else(|| keys.clone())
+    }
+
+    pub fn hear(&mut self, group: GroupId, report: PinReport) {
         self.missing_sum = self.missing_sum.wrapping_sub(report.coverage);
         if let Some(missing) = &mut self.missing {
             report.extents.iter().for_each(|extent| missing.remove(extent));
         }
+        match report.extents.get(MOST_EXTENTS - 1).and_then(|last| last.high.key()) {
+            Some(end) => self.resume_at.insert(group, end.clone()),
+            None => self.resume_at.remove(&group),
+        };
+        self.leaving.extend(report.ext.leaving);
     }
 
     pub fn note_straggler(&mut self) {
@@ -95,16 +118,25 @@ impl Tiling {
         self.missing.as_ref().map_or(self.missing_sum == 0, |missing| missing.iter().next().is_none())
     }
 
-    /// Judges a pass that is complete, or in which every search has ended.
-    pub fn end_pass(&mut self) -> Verdict {
+    /// Whether some missing keys are between two live groups.
+    fn awaits_arrival(&self) -> bool {
+        let is_missing =
+            |keys| self.missing.as_ref().is_some_and(|missing| missing.overlapping(keys).next().is_some());
+        self.leaving.iter().any(|(keys, receiver)| !self.dead.contains(receiver) && is_missing(keys))
+    }
+
+    /// Judges a pass that is complete, or in which every search has ended. A handoff is waited for while the caller `is_patient`.
+    pub fn end_pass(&mut self, is_patient: bool) -> Verdict {
         if self.is_complete() {
             return Verdict::Done(Vec::new());
         }
-        let is_settled = !self.dead.is_empty() && !self.has_straggler && self.missing == self.missing_before;
+        // A handoff may also end between the answers of its two groups, so one pass that explains nothing is not enough.
+        let is_explained = self.has_straggler || (is_patient && self.awaits_arrival());
+        let is_settled = !self.dead.is_empty() && !is_explained && self.missing == self.missing_before;
         if let Some(missing) = self.missing.as_ref().filter(|_| is_settled) {
             return Verdict::Done(at_most(MOST_GAPS, missing.iter().collect()));
         }
-        self.missing_before = self.missing.clone();
+        self.missing_before = self.missing.clone().filter(|_| !is_explained);
         if self.passes >= PASSES_BY_CHECKSUM || !self.dead.is_empty() {
             self.ask_for_lists();
         }

@@ -14,6 +14,10 @@ use crate::{Format, planted};
 pub fn confine(op: &mut Op, scope: &Scope, roster: &Roster) -> Option<Outcome> {
     let keys = op.declaration().keys;
     match scope {
+        Scope::Default | Scope::Table(_) if op.is_feed_at_snapshot() => Some(Outcome::failed(
+            FailureKind::Invalid,
+            "a feed reads the present, and cannot be made at a snapshot",
+        )),
         Scope::Default if keys.end_by(RESERVED_START) || roster.format() < Format::V10 => None,
         Scope::Default => confine_to_default(op, roster),
         Scope::Table(name) => confine_to_table(op, name, roster).err(),

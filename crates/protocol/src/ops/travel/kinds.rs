@@ -72,7 +72,7 @@ impl Travelling for Snapshots {
             Arrived(arrival) if !arrival.is_taken_back => pins::note_arrival(arrival.run, state),
             // A recovery begins another epoch, and a leaf that is given up has no past.
             Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
-            // A pin goes when its time is up.
+            // The leader drops a pin once its last leaf has left.
             LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
         }
     }

@@ -60,8 +60,8 @@ impl Leader {
                 revisions::raise_base(query, core.mates.span_of_clocks(core, env), &mut self.proposals, env)
             }
             Ask::Roster(change) => self.propose(Command::Roster(change.clone()), query),
-            Ask::Pin(_) if core.state.ledger.format() < crate::Format::V10 => self.park(query, env),
-            Ask::Pin(ask) => match PinCommand::of(&ask.step, &core.state.ledger) {
+            Ask::Pin(ask) if core.state.ledger.format() < ask.step.format() => self.park(query, env),
+            Ask::Pin(ask) => match PinCommand::of(&ask.step, &core.state, env) {
                 // A question that is in the log of a leader that hears nobody could only wait.
                 Some(_) if !self.is_in_touch(core, env) => self.park(query, env),
                 Some(command) => self.propose(Command::Pin(command), query),

@@ -2,14 +2,16 @@
 //!
 //! Each replica does this by itself and at its own pace.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
-use rightlink_tree::Level;
+use rightlink_tree::{Level, Revision};
 
-use crate::Moment;
 use crate::env::Env;
 use crate::persist::Unread;
-use crate::state::{GroupState, NodeKey};
+use crate::state::{GroupState, NodeKey, Pin};
+use crate::{Moment, Time};
 
 /// At how many leaves one tick looks: if the last one found nothing to do, if it did, and when room is short.
 const IDLE_LOOKS_A_TICK: usize = 8;
@@ -18,6 +20,10 @@ const HURRIED_LOOKS_A_TICK: usize = 2048;
 /// Clients' reads queue behind what is read for thinning, and wait while it is compared. A leaf counts as the least of these.
 const BYTES_A_TICK: usize = 512 << 10;
 const LEAST_BYTES: usize = 8 << 10;
+/// A pin that is still being opened may rely on what was kept for a later one, of any keys. None takes longer than this to arrive.
+const LONGEST_OPENING: Duration = Duration::from_secs(12);
+/// A page that could not be read is tried again each second. A past is given up only when that has failed for so long.
+const TIME_TO_MEND: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct PastSweep {
@@ -27,12 +33,22 @@ pub struct PastSweep {
     /// Bytes that were asked for and that no tick has paid for yet.
     owed_bytes: usize,
     has_found_work: bool,
+    /// The greatest revision of any pin so far.
+    latest_pin: Option<Revision>,
+    /// The revisions by which that has lately risen, each with its time. Pins from the first of them on are recent.
+    recent_leaps: Vec<(Revision, Time)>,
+    /// Since when each past with a damaged page has had one.
+    damaged_since: BTreeMap<NodeKey, Time>,
 }
 
 impl PastSweep {
     pub fn tick(&mut self, state: &mut GroupState, env: &mut Env) {
         self.owed_bytes = self.owed_bytes.saturating_sub(BYTES_A_TICK);
         self.reading.retain(|key| matches!(thin(key, state, env), Err(Unread::Reading(_))));
+        self.note_leaps(state, env.now);
+        self.damaged_since.retain(|key, _| {
+            state.nodes.get(key).is_some_and(|node| node.ext.past.is_damaged(&env.storage.pages))
+        });
         if state.nodes.with_past().is_empty() {
             return;
         }
@@ -50,10 +66,21 @@ impl PastSweep {
         for key in stretch {
             let node = state.nodes.get(&key).expect("the index is exact");
             let past = &node.ext.past;
-            if past.has_layers() && (is_short || past.is_damaged(&env.storage.pages)) {
+            let is_lost = past.is_damaged(&env.storage.pages)
+                && env.now - *self.damaged_since.entry(key.clone()).or_insert(env.now) >= TIME_TO_MEND;
+            let is_recent = |pin: &Pin| {
+                self.recent_leaps.first().is_some_and(|&(first, _)| pin.snapshot.revision >= first)
+            };
+            let pins = state
+                .ledger
+                .ext
+                .pins
+                .iter()
+                .filter(|pin| is_recent(pin) || pin.snapshot.keys.overlaps(node.fences()));
+            if past.has_layers() && (is_short || is_lost) {
                 env.moments |= Moment::HistoryGivenUp;
                 state.nodes.set_past(&key, past.forgotten());
-            } else if let Some(pruned) = past.pruned(&state.ledger.ext.pins) {
+            } else if let Some(pruned) = past.pruned(pins.map(|pin| pin.snapshot.revision)) {
                 env.hasten_background_work();
                 state.nodes.set_past(&key, pruned);
             } else if !node.has_thick_past() {
@@ -67,6 +94,22 @@ impl PastSweep {
             }
             self.has_found_work = true;
         }
+    }
+
+    fn note_leaps(&mut self, state: &GroupState, now: Time) {
+        let latest = state.ledger.ext.pins.latest();
+        if latest > self.latest_pin {
+            let new = state
+                .ledger
+                .ext
+                .pins
+                .iter()
+                .map(|pin| pin.snapshot.revision)
+                .find(|&it| Some(it) > self.latest_pin);
+            self.recent_leaps.extend(new.map(|revision| (revision, now)));
+            self.latest_pin = latest;
+        }
+        self.recent_leaps.retain(|&(_, at)| now - at < LONGEST_OPENING);
     }
 }
 

@@ -19,7 +19,7 @@ mod thin;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, Records, Revision};
+use rightlink_tree::{Fences, RangeSet, Records, Revision};
 use rightlink_wire::{index_keys, is_reserved};
 use serde::{Deserialize, Serialize};
 
@@ -140,6 +140,11 @@ impl Past {
         !self.layers().is_empty()
     }
 
+    /// Whether all its records were kept for snapshots that are later than this revision.
+    pub fn is_all_after(&self, revision: Revision) -> bool {
+        self.layers().iter().all(|layer| layer.until > revision)
+    }
+
     /// Returns roughly the size of its records.
     pub fn bytes(&self) -> usize {
         self.layers().iter().map(|layer| layer.records.bytes()).sum()
@@ -257,7 +262,17 @@ impl<L> Node<L> {
         self.keys_alike_until(revision).map(|(keys, _)| keys)
     }
 
-    /// Returns the same, each with an earlier revision from which on they held what they held at this one.
+    /// Whether all that it has of these keys can be read at this revision.
+    pub fn is_readable_at(&self, keys: &Fences, revision: Revision) -> bool {
+        if self.last_change() <= revision {
+            return true;
+        }
+        let mut readable = RangeSet::default();
+        self.keys_readable_at(revision).for_each(|keys| readable.insert(&keys));
+        keys.intersect(self.fences()).is_none_or(|own| readable.encloses(&own))
+    }
+
+    /// Returns those of its keys that can be read at this revision, each with an earlier revision from which on they held what they held at this one.
     fn keys_alike_until(&self, revision: Revision) -> impl Iterator<Item = (Fences, Revision)> {
         let vouchers = self.ext.past.vouchers().iter().filter(move |it| it.revisions.contains(&revision));
         let unchanged = (self.last_change() <= revision).then(|| (self.fences().clone(), self.last_change()));
@@ -357,7 +372,10 @@ fn joined_leaves_serve_a_pin_that_arrives_within_the_leap_of_a_later_one() {
     let snapshot =
         Snapshot { id: SnapshotId(1), revision: Revision(100), epoch, keys, gaps: Vec::new(), opened_at: 0 };
     let mut pins = Pins::default();
-    pins.add(crate::state::Pin { snapshot, until: Stamp(1), last_table: 0 }, Revision(7));
+    pins.add(
+        crate::state::Pin { snapshot, until: Stamp(1), last_table: 0, ext: Default::default() },
+        Revision(7),
+    );
     let mut left = leaf(Fences::new(b"", Some(b"m")), 5);
     left.keep_record(b"a", &pins);
     let parts = [left.with_revisions(LeafRevisions::of_put(Revision(101))), leaf(Fences::new(b"m", None), 7)];

@@ -9,7 +9,7 @@ use rightlink_tree::{Record, Records, Revision};
 use super::read::union;
 use super::{History, Layer, Past, Stored};
 use crate::persist::{Pages, Unread};
-use crate::state::{Leaf, Node, NodeImage, Pins};
+use crate::state::{Leaf, Node, NodeImage};
 use crate::storage::PageId;
 
 /// A past is thinned when it has so many more layers than revisions.
@@ -20,12 +20,11 @@ const MOST_WHOLE_LAYERS: usize = 2;
 const MOST_BYTES: usize = 32 << 20;
 
 impl Past {
-    /// Returns what is left for these pins, unless that is all of it. It reads nothing.
-    pub fn pruned(&self, pins: &Pins) -> Option<Past> {
+    /// Returns what is left for snapshots at these revisions, unless that is all of it. It reads nothing.
+    pub fn pruned(&self, wanted: impl Iterator<Item = Revision> + Clone) -> Option<Past> {
         let history = self.0.as_ref()?;
-        let is_wanted = |voucher: &&super::Voucher| {
-            pins.latest_up_to(*voucher.revisions.end()) >= Some(*voucher.revisions.start())
-        };
+        let is_wanted =
+            |voucher: &&super::Voucher| wanted.clone().any(|revision| voucher.revisions.contains(&revision));
         if history.vouchers.iter().all(|voucher| is_wanted(&voucher)) {
             return None;
         }
