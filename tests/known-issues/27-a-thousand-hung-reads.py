@@ -32,7 +32,7 @@ with MeasuredSite(cache_mb=1, library="slow-reads.c", machines="a") as site:
     tally.touch()
     lookups = site.connect("a")
     lookups.frame(*[num(1, leaf) + get(key(leaf)) for leaf in range(100, 100 + HUNG + HUNG // 10)])
-    site.until(lambda: tally.stat().st_size >= HUNG, "too few reads hang", 200)
+    site.if_lucky(lambda: tally.stat().st_size >= HUNG, "too few reads hang", 200)
     tally.unlink()
     deadline = time.monotonic() + 10
     while (refusal := failure(site.connect("a").one(get(key(50))))) and time.monotonic() < deadline:

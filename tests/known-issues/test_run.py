@@ -30,7 +30,7 @@ class RunnerTest(unittest.TestCase):
         self.directory = Path(directory.name)
 
     def write_case(self, declarations, body, name="05-example.py"):
-        imports = "import os, sys, threading, time\nfrom verdict import give_up, judge"
+        imports = "import os, sys, threading, time\nfrom verdict import fail, give_up, judge"
         (self.directory / name).write_text(f"# {declarations}\n{imports}\n{body}\n")
 
     def assert_exit(self, code, *arguments, listed=(5,), says=""):
@@ -100,7 +100,14 @@ class Running(RunnerTest):
     def test_a_case_that_was_not_set_up_is_reported_and_run_again(self):
         flag = str(self.directory / "flag")
         self.write_case("fails always", f"if os.path.exists({flag!r}): {SHOWS}\nopen({flag!r}, 'w')\n{GIVES_UP}")
-        self.assertIn("!!!", self.assert_exit(0, says="not set up"))
+        self.assert_exit(0, says="retried: 05-example.py - the fault could not be set up: not set up")
+
+    def test_a_wait_that_the_store_outlasts_fails_the_case_at_once(self):
+        (self.directory / "fixed").mkdir()
+        flag = str(self.directory / "flag")
+        wait = f"from nodes import Nodes\nwas_run = os.path.exists({flag!r})\nopen({flag!r}, 'w')\nNodes(0).until(lambda: was_run, 'not served')"
+        self.write_case("passes", f"{wait}\n{HOLDS}", name="fixed/05-example.py")
+        self.assert_exit(1, listed=(), says="FAILED: 05-example.py - the store failed on the way to the fault: not served")
 
     def test_a_case_that_crashed_or_hung_is_not_run_again(self):
         for number, fault in enumerate(["1 / 0", "time.sleep(600)"]):

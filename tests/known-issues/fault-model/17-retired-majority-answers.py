@@ -14,7 +14,7 @@ import sys
 import time
 
 from partitions import OPERATOR, Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 MODE = sys.argv[1]
 with Site() as site:
@@ -27,7 +27,7 @@ with Site() as site:
         site.kill(0, 1)
     done = site.accept_loss(at=[2])
     if done.returncode:
-        give_up("the recovery did not finish: " + done.stderr)
+        fail("the recovery did not finish: " + done.stderr)
     site.until(lambda: site.cli("put", "1/1/p", "new", at=[2]).returncode == 0, "the put was not acknowledged")
     if MODE == "partition":
         site.heal(OPERATOR)
@@ -41,7 +41,7 @@ with Site() as site:
     value = read.stdout.strip()
     if MODE == "partition":
         if value != "old" or site.cli("put", "1/2/p", "stray", at=[0, 1]).returncode:
-            give_up("the two did not serve on")
+            fail("the two did not serve on")
         site.heal()
         deadline = time.time() + 30
         while not (is_reported := "rightlink remains" in site.cli("status", at=[2]).stdout) and time.time() < deadline:

@@ -30,7 +30,7 @@ from functools import partial
 
 from certclient import Secure, dial, issue, key
 from rawclient import BIN, Cluster, blob, failure, get, num, parse
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, WAY, IS_CONTROL = 14290, sys.argv[1], "control" in sys.argv
 THIEF, STATUS, VOUCH = f"127.0.0.1:{PORT + 9}", blob(10, bytes([4])), blob(10, bytes([8]))
@@ -100,7 +100,7 @@ with Cluster(PORT, 5 if WAY == "scanner" else 3, secure=True) as cluster:
         if "stolen" in cluster.cli("cert", "revoked", "--cluster", f"127.0.0.1:{PORT}").stdout:
             break
     else:
-        give_up("the name was not revoked")
+        fail("the name was not revoked")
     time.sleep(1)
     for node in aware + [2] * IS_CONTROL:
         cluster.kill_one(node)

@@ -11,7 +11,7 @@ import urllib.request
 import rawclient as raw
 from partitions import OPERATOR, Site
 from patience import eventually
-from verdict import give_up, judge
+from verdict import fail, judge
 
 RECEIPT, RECOVERY_IN_RECEIPT, RECOVERY = 24, 4, 25
 LOOKUP = raw.get(struct.pack(">IQ", 1, 1) + b"p")
@@ -24,7 +24,7 @@ with Site() as site:
     time.sleep(1)
     site.cut(old, [*others, OPERATOR])
     if (done := site.accept_loss(at=others)).returncode:
-        give_up("the recovery did not finish: " + done.stderr)
+        fail("the recovery did not finish: " + done.stderr)
     site.until(lambda: site.cli("put", "1/1/p", "new", at=others).returncode == 0, "the put was not acknowledged")
     receipt = site.until(lambda: raw.Conn(site.port + others[0]).one(LOOKUP).get(RECEIPT), "no receipt was given")
     told = raw.num(RECOVERY, raw.parse(receipt).get(RECOVERY_IN_RECEIPT, 0))

@@ -18,7 +18,7 @@ import sys
 
 from certclient import Secure, issue, key, locate, write_id
 from rawclient import Cluster, blob, delete, failure, get, parse, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, SESSION, PUTS = 14210, 7, 300
 # What any proxy makes of the session of `gate-4` before it passes a write on.
@@ -32,9 +32,9 @@ with Cluster(PORT, 1, secure=True) as cluster:
     answers = thief.many([blob(3, write_id(PASSED_ON, n, stamp)) + write for n, write in forged.items()])
     thief.many([delete(key(17, n)) for n in puts])
     if all(map(failure, answers)):
-        give_up(f"the proxy could not write: {failure(answers[0])}")
+        fail(f"the proxy could not write: {failure(answers[0])}")
     if cluster.cli("cert", "revoke", "proxy-17a", "--tls", cluster.tls).returncode:
-        give_up("the proxy could not be revoked")
+        fail("the proxy could not be revoked")
 
     scanner = Secure(PORT, issue(cluster, "gate-4", "scanner:17"))
     session = SESSION + 1 if "control" in sys.argv else SESSION
@@ -42,7 +42,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
     done = [n for n in puts if not failure(scanner.one(blob(3, ids[n]) + puts[n]))]
     lost = [n for n in done if parse(scanner.ask(get(key(17, n)))[8]).get(1) != b"scanned"]
 if "control" in sys.argv and not done:
-    give_up("no put was acknowledged")
+    fail("no put was acknowledged")
 judge(
     bool(lost),
     f"after the revocation {len(done)} puts were acknowledged, and {len(lost)} of those are not there",

@@ -3,7 +3,7 @@
 # passes
 
 from computers import Site
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 with Site(watermarks=True) as site:
     place = f"{site.dir}/backup"
@@ -16,7 +16,7 @@ with Site(watermarks=True) as site:
     site.until_well()
     site.put("parcel", "confirmed")
     if site.cli("backup", place).returncode:
-        give_up("the backup failed")
+        fail("the backup failed")
     site.kill(*"abc"), site.reboot(*"abc")
     for machine in "abc":
         site.copy(f"image-{machine}", machine)

@@ -8,7 +8,7 @@ import json
 import time
 
 from partitions import OPERATOR, Site
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 DEPOTS, MICROS, EACH = range(1, 41), 1_798_761_600_000_000, 1_100
 
@@ -34,9 +34,9 @@ with Site() as site:
     site.until(lambda: site.cli("get", key, at=near).returncode == 0, "the range is not served")
     made = site.cli("backup", place, "--partial", at=near)
     if "is partial" not in made.stderr:
-        give_up(f"no partial backup was made: {made.stderr}")
+        fail(f"no partial backup was made: {made.stderr}")
     site.heal()
     merged = site.cli("restore", place, "--partial", "--merge", "--from", key, "--to", key + "+", "--timeout", "20s", at=near)
     if merged.returncode:
-        give_up(f"the backup was not compared with the cluster: {merged.stderr}")
+        fail(f"the backup was not compared with the cluster: {merged.stderr}")
     judge("already had 1 of" not in merged.stdout, f"the backup lacks {key}", f"the backup has {key}")

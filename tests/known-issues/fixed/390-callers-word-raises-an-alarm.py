@@ -17,13 +17,13 @@ import sys
 
 from partitions import Site
 from rawclient import Conn, blob, get, num, parse
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, PREVIOUS, TAG_BITS = 14390, os.environ["PREVIOUS_PROGRAM"], 22
 
 
 def fetch_receipt():
-    return Conn(PORT).one(get(b"key")).get(24) or give_up("no receipt came")
+    return Conn(PORT).one(get(b"key")).get(24) or fail("no receipt came")
 
 
 def restart(site):

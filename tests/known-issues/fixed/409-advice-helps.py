@@ -12,7 +12,7 @@ import sys
 import time
 
 from computers import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 if sys.argv[1] == "vouch":
     with Site("abcde", watermarks=True) as site:
@@ -34,6 +34,6 @@ with Site("abcdef") as site:
         site.cli(*recovery[1].split(), "--yes", check=True)
     said = site.cli("drain", site.address["a"]).stderr
     if "cannot drain" not in said:
-        give_up(said)
+        fail(said)
     advice = re.search(r"`rightlink (drain [^`]*)`", said)
     judge(not advice or site.cli(*advice[1].split()).returncode != 0, said)

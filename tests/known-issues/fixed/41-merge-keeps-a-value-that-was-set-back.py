@@ -24,7 +24,7 @@ import sys
 from pathlib import Path
 
 from partitions import Site, show
-from verdict import give_up, judge
+from verdict import fail, judge
 
 with Site() as site:
     place = f"{site.dir}/backup"
@@ -109,7 +109,7 @@ with Site() as site:
             judge(True, "the key was not listed")
         show(merged := site.cli("restore", place, "--merge", "--doubtful", "replace"))
     if merged.returncode > 1:
-        give_up(merged.stderr)
+        fail(merged.stderr)
     value = site.ask("get", "0/1/P").stdout.strip()
     insist("delete", "0/1/P")
     for saved in Path(place).glob("replaced-*"):

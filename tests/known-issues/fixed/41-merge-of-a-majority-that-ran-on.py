@@ -14,7 +14,7 @@ import sys
 import time
 
 from partitions import Site, show
-from verdict import give_up, judge
+from verdict import fail, judge
 
 KEYS = ["both-put", "new-deleted", "new-only", "old-deleted", "old-only"]
 
@@ -46,7 +46,7 @@ with Site() as site:
     new = sorted(set(range(5)) - set(old))
     site.cut(old, new), site.cut(["operator"], old)
     if site.accept_loss(at=new).returncode:
-        give_up("the loss was not accepted")
+        fail("the loss was not accepted")
     for key in "both-put", "new-only", "old-deleted", "unknown-to-old":
         insist("put", key, "new side", at=new)
     insist("delete", "new-deleted", at=new)

@@ -25,7 +25,7 @@ import time
 import rightlink
 from certclient import key
 from rawclient import BIN, Cluster
-from verdict import give_up, judge
+from verdict import fail, judge
 
 WAY, IS_CONTROL = sys.argv[1], "control" in sys.argv
 
@@ -38,7 +38,7 @@ with Cluster(14600, 1, secure=True) as cluster:
 
     def put(value):
         if (done := cluster.cli("put", "17/5/1Z9", value, "--tls", "writer", "--timeout=20s")).returncode:
-            give_up("put: " + done.stderr)
+            fail("put: " + done.stderr)
 
     def start_client():
         if WAY == "python":
@@ -54,11 +54,11 @@ with Cluster(14600, 1, secure=True) as cluster:
     client = start_client()
     first = client.stdout.readline() if WAY == "command" else client.get(key(17, 5)).decode()
     if "before" not in first:
-        give_up("the client was not served at first")
+        fail("the client was not served at first")
 
     cert("retire")  # This also replaces authority/gate/ca.pem.
     if cluster.cli("get", "17/5/1Z9", "--tls=authority/gate", "--timeout=1s").returncode == 0:
-        give_up("a new client still trusts the machine")
+        fail("a new client still trusts the machine")
     if IS_CONTROL:
         client.kill() if WAY == "command" else client.close()
         client = start_client()

@@ -11,7 +11,7 @@ import sys
 from contextlib import suppress
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 with Site() as site:
     disk = f"{site.dir}/small"
@@ -36,7 +36,7 @@ with Site() as site:
         lines = file.readlines()
     subprocess.run(["umount", disk], check=True)
     if codes[0] or any(codes[2:]):
-        give_up(f"the runs exited with {codes}")
+        fail(f"the runs exited with {codes}")
 
     parcels = set()
     for line in lines:

@@ -11,13 +11,13 @@ import termios
 import time
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 with Site() as site:
     site.found(3)
     records = "".join(f"17,2027-01-01T08:00:00Z,P{n:05},{'v' * 60}\n" for n in range(20000))
     if site.cli("import", input=records).returncode:
-        give_up("the import failed")
+        fail("the import failed")
     changes = site.command("changes", "--from", 17, "--to", 18, "--cursor", f"{site.dir}/cursor")
     outlet, inlet = os.pipe()
     first = subprocess.Popen(changes, stdout=inlet)
@@ -36,7 +36,7 @@ with Site() as site:
         os.set_blocking(outlet, True)
         text += pipe.read()
     if second.wait():
-        give_up("the second run failed")
+        fail("the second run failed")
     copy, torn = {}, []
     for line in text.decode().splitlines():
         match line.split("\t"):

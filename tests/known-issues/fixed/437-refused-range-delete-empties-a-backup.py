@@ -9,7 +9,7 @@ import time
 
 from computers import Site
 from rawclient import Conn, clear, failure
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 SCANS, FRESH = 5000, "7/2099-01-01T00:00:00Z/fresh"
 with Site("abcde") as site:
@@ -17,7 +17,7 @@ with Site("abcde") as site:
 
     def must(*words, **options):
         if (done := site.cli(*words, **options)).returncode:
-            give_up(done.stderr)
+            fail(done.stderr)
         return done.stdout
 
     site.found()
@@ -34,7 +34,7 @@ with Site("abcde") as site:
         return len(full) == 1 and [machine for machine in "abcde" if site.address[machine] in full[0]]
 
     time.sleep(20)  # The emptied leaves merge.
-    down = site.until(holders, "no one group has the last scan")[:2]
+    down = site.if_lucky(holders, "no one group has the last scan")[:2]
     site.stop(*down)
     time.sleep(3)
     up = next(address for machine, address in site.address.items() if machine not in down)

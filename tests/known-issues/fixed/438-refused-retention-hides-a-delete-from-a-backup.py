@@ -7,7 +7,7 @@ for expired. So the increment misses the delete of one, and a restore brings it 
 import time
 
 from partitions import Site, show
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 KEY = "7/2001-01-01T00:00:00Z/p5"
 with Site() as site, Site(port=13500) as other:
@@ -15,7 +15,7 @@ with Site() as site, Site(port=13500) as other:
 
     def must(*words, at=site, **options):
         if (done := at.cli(*words, **options)).returncode:
-            give_up(done.stderr)
+            fail(done.stderr)
         return done.stdout + done.stderr
 
     site.found(3)
@@ -34,5 +34,5 @@ with Site() as site, Site(port=13500) as other:
     other.found(1)
     must("restore", place, at=other)
     if site.count() != 99:
-        give_up("the cluster has lost records")
+        fail("the cluster has lost records")
     judge(other.ask("get", KEY).returncode == 0, f"the cluster has 99 records, and its restored backup {other.count()}")

@@ -17,7 +17,7 @@ import sys
 
 from certclient import Http2, Secure, issue, key, locate, write_id
 from rawclient import Cluster, blob, delete, failure, get, num, parse, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, SESSION, KEY, DATA, HEADERS, END_STREAM = 14210, 7, key(17, 1), 0, 1, 1
 # What any proxy makes of the session of `gate-4` before it passes a write on.
@@ -26,7 +26,7 @@ PASSED_ON = int.from_bytes(hashlib.sha256(struct.pack(">Q", SESSION) + b"gate-4"
 
 def must(caller: Secure, request: bytes) -> None:
     if refusal := failure(caller.one(request)):
-        give_up(f"a write failed: {refusal}")
+        fail(f"a write failed: {refusal}")
 
 
 def with_nonce(id: bytes, nonce: bytes) -> bytes:

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from certclient import Secure
 from rawclient import Cluster, blob, failure
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, IS_CONTROL = 14310, "control" in sys.argv
 STATUS, VOUCH = blob(10, bytes([4])), blob(10, bytes([8]))
@@ -27,7 +27,7 @@ with Cluster(PORT, 3, secure=True) as cluster:
     for node in (2,) if IS_CONTROL else (1, 2):
         cluster.kill_one(node)
     if not obeys(VOUCH, admin):
-        give_up("the admin was refused within the first minute")
+        fail("the admin was refused within the first minute")
     time.sleep(62)
     seen = obeys(VOUCH, admin), obeys(STATUS, admin), obeys(VOUCH, admin.parent / "node-0")
 said = "the admin's command, the admin's status and the machine's own command were obeyed: {}, {}, {}".format(*seen)

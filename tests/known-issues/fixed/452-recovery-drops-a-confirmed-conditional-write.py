@@ -13,7 +13,7 @@ import sys
 import time
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 KEY = "17/2027-01-01T08:00:00Z/1Z9"
 
@@ -28,7 +28,7 @@ with Site() as site:
     time.sleep(1)
     revision = json.loads(site.ask("get", KEY, "--json").stdout)["revision"]
     if site.cli("put", KEY, "new", *([] if "control" in sys.argv else ["--if-revision", revision])).returncode:
-        give_up("the put was not confirmed")
+        fail("the put was not confirmed")
     site.kill(leader)
     for node in leader, third:
         shutil.rmtree(site.data(node))

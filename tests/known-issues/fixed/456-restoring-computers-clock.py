@@ -33,7 +33,7 @@ import time
 from clocks import ahead_by
 from partitions import Site
 from rawclient import Conn, blob, failure, varint
-from verdict import give_up, judge
+from verdict import fail, judge
 
 WORDS = set(sys.argv[1:])
 BACKUP, KEY, RAISE_REVISIONS = f"{tempfile.mkdtemp()}/backup", "1/1790000000000000/claim", 32
@@ -43,7 +43,7 @@ NODES = 1 if "alone" in WORDS else 3
 
 def must(done):
     if done.returncode:
-        give_up(done.stderr)
+        fail(done.stderr)
     return done.stdout
 
 

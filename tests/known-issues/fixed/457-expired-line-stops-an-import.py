@@ -10,7 +10,7 @@ import sys
 import time
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 LINES, NOW = 200_000, time.time_ns() // 1000
 EXPIRED = range(0, 0 if "control" in sys.argv else LINES, 1000)
@@ -18,7 +18,7 @@ EXPIRED = range(0, 0 if "control" in sys.argv else LINES, 1000)
 with Site() as site:
     site.found(7, flags=["--shards", "1"])
     if site.cli("set", "retention", "1h", "--depots", "1", "--yes").returncode:
-        give_up("the retention was not set")
+        fail("the retention was not set")
     site.kill(2, 3, 4, 5, 6)
     time.sleep(6)
     if "The roster's group is not serving" not in site.cli("status").stdout or site.cli("get", f"1/{NOW}/p").returncode != 1:

@@ -7,7 +7,7 @@ import shutil
 import time
 
 from partitions import Site, show
-from verdict import give_up, judge
+from verdict import fail, judge
 
 RECORDS = 200
 PREVIOUS = os.environ["PREVIOUS_PROGRAM"]
@@ -45,5 +45,5 @@ with Site() as site:
         site.start(2)
         show(site.accept_loss())
     if (count := site.count()) is None:
-        give_up("every scan was refused")
+        fail("every scan was refused")
     judge(count != RECORDS, f"{RECORDS} records were counted as {count}")

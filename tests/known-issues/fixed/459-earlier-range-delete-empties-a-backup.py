@@ -13,7 +13,7 @@ import sys
 import time
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 SCANS, OTHERS = 1000, 600
 with Site() as site:
@@ -21,7 +21,7 @@ with Site() as site:
 
     def must(*words, **options):
         if (done := site.cli(*words, **options)).returncode:
-            give_up(done.stderr)
+            fail(done.stderr)
         return done.stdout
 
     def held():

@@ -14,7 +14,7 @@ import subprocess
 import sys
 
 from partitions import OPERATOR, Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 SCANS, PROXY = 100, 9
 with Site() as site:
@@ -37,7 +37,7 @@ with Site() as site:
     # This also resumes a copy that gave up before the cluster was back.
     site.cli("backup", place)
     if held() != SCANS:
-        give_up("the scans were not saved")
+        fail("the scans were not saved")
     must("set", "retention", "1h", "--depots", "17", "--yes")
     site.until(lambda: site.count() == 0, "the scans did not expire")
     if "start" not in sys.argv:

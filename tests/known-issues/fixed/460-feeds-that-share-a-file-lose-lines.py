@@ -12,14 +12,14 @@ import sys
 from pathlib import Path
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 SCANS = 300_000
 with Site() as site:
     site.found(1)
     scans = "".join(f"7,2026-01-01T00:00:00Z,p{n},{'v' * 200}\n" for n in range(SCANS))
     if site.cli("import", input=scans).returncode:
-        give_up("the import failed")
+        fail("the import failed")
     shared = Path(site.dir, "feed")
     second = Path(site.dir, "other") if "control" in sys.argv else shared
 
@@ -35,9 +35,9 @@ with Site() as site:
         while busy.poll() is None:
             starts += 1
             if feed(8, "cursor-8", second).wait():
-                give_up("the second feed failed")
+                fail("the second feed failed")
         if busy.returncode:
-            give_up("the first feed failed")
+            fail("the first feed failed")
         printed = len(set(re.findall(rb"/p(\d+)\tv{200}\n", shared.read_bytes())))
         if printed < SCANS:
             break

@@ -16,7 +16,7 @@ import shutil
 import sys
 
 from partitions import Site, show
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 RECORDS = 200
 FLAGS = ["--shards", "2" if "shards" in sys.argv else "1"]
@@ -65,5 +65,5 @@ with Site() as site:
         for backup in glob.glob(f"{place}/*"):
             show(new.cli("restore", backup, "--merge", "--partial"))
         if (count := new.count()) is None:
-            give_up("every scan was refused")
+            fail("every scan was refused")
         judge(count != RECORDS, f"of {RECORDS} records, {count} were restored")

@@ -15,7 +15,7 @@ import sys
 
 from certclient import Http2, Secure, issue, locate, start_proxy, write_id
 from rawclient import Cluster, blob, delete, failure, num, parse
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, PROXY_PORT, BATCH, GRPC_BATCH = 14270, 14269, 2000, 100
 FLOODED_KEY, OTHERS_KEY = (struct.pack(">I", depot) + b"text" for depot in (70000, 70001))
@@ -38,7 +38,7 @@ def call(port, certs, method, message):
         kind, flags, _, body = http.receive()
         response += body if kind == DATA else b""
         if kind in (DATA, HEADERS) and flags & END_STREAM:
-            return response[5:] or give_up(f"{method} had no response")
+            return response[5:] or fail(f"{method} had no response")
 
 
 def failure_of_one(response):
@@ -57,7 +57,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
             return native.insist(locate(FLOODED_KEY))[2]
 
         if refusal := failure_of_one(deletes(port, victims, OTHERS_KEY, [1], stamp())):
-            give_up(f"a delete failed before the flood: {refusal}")
+            fail(f"a delete failed before the flood: {refusal}")
         for first in range(1, 640_000, BATCH):
             now = stamp()
             ids = [write_id(session, 1, now) for session in range(first, first + BATCH)]

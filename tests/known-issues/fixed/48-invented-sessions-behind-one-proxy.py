@@ -16,7 +16,7 @@ import sys
 
 from certclient import Secure, issue, locate, start_proxy, write_id
 from rawclient import Cluster, blob, delete, failure, num, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, PROXY_PORT, BATCH = 14270, 14269, 2000
 FLOODED_KEY, OTHERS_KEY = (struct.pack(">I", depot) + b"text" for depot in (70000, 70001))
@@ -37,7 +37,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
             return failure(victim.one(blob(3, write_id(session, 1, stamp)) + put(OTHERS_KEY, b"v")))
 
         if refusal := new_client_puts(1):
-            give_up(f"a put failed before the flood: {refusal}")
+            fail(f"a put failed before the flood: {refusal}")
         for first in range(1, 640_000, BATCH):
             stamp = flooder.insist(locate(FLOODED_KEY))[2]
             ids = [write_id(session, 1, stamp) for session in range(first, first + BATCH)]

@@ -15,7 +15,7 @@ import sys
 
 from certclient import Secure, issue, key, locate, write_id
 from rawclient import Cluster, blob, delete, failure, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, IS_CONTROL, BATCH = 14270, "control" in sys.argv, 2000
 if "depots" in sys.argv:
@@ -34,7 +34,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
         return failure(victim.one(blob(3, write_id(session, 1, stamp)) + put(others_key, b"v")))
 
     if refusal := new_client_puts(1):
-        give_up(f"a put failed before the flood: {refusal}")
+        fail(f"a put failed before the flood: {refusal}")
     for first in range(1, deletes, BATCH):
         stamp = flooder.insist(locate(keys[0]))[2]
         ids = [(7, n, stamp, first) if IS_CONTROL else (n, 1, stamp) for n in range(first, first + BATCH)]

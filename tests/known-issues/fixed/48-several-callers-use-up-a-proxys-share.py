@@ -23,7 +23,7 @@ import time
 
 from certclient import Secure, issue, locate, start_proxy, write_id
 from rawclient import Cluster, Conn, blob, delete, failure, num, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, PROXY_PORT, BATCH, IS_PLAIN = 14270, 14269, 2000, "plain" in sys.argv
 FLOODED_KEY, OTHERS_KEY = (struct.pack(">I", depot) + b"text" for depot in (70000, 70001))
@@ -65,7 +65,7 @@ with Cluster(PORT, 1, secure=not IS_PLAIN) as cluster:
             return failure(victim.one(blob(3, write_id(session, 1, stamp)) + put(OTHERS_KEY, b"v")))
 
         if refusal := new_client_puts(1):
-            give_up(f"a put failed before the flood: {refusal}")
+            fail(f"a put failed before the flood: {refusal}")
         if "long" in sys.argv:
             for flooder in flooders:
                 deletes(flooder, [(1, BLOCK * block) for block in range(1000)])

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from memory import MeasuredSite
 from rawclient import Conn, blob, failure, num, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 RECORDS, BATCH, VALUE, CALLERS = 8000, 25, bytes(60_000), 8
 
@@ -39,6 +39,6 @@ with MeasuredSite(cache_mb=8, library="slow-sync.c") as site, ThreadPoolExecutor
     bursts = (put_if_absent, count_by_time)
     served = [sum(callers.map(count_served, [request] * CALLERS, range(CALLERS))) for request in bursts]
     if not any(served):
-        give_up("no request was served")
+        fail("no request was served")
     peak = max(map(site.peak_mb, site.address))
     judge(peak > site.bound_mb, f"a node that may take {site.bound_mb} MiB took {peak}, and {served} were served")

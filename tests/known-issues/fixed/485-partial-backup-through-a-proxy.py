@@ -6,7 +6,7 @@ import json
 import subprocess
 
 from partitions import OPERATOR, Site
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 DEPOTS, MICROS, EACH, PROXY = range(1, 41), 1_798_761_600_000_000, 1_100, 9
 
@@ -30,7 +30,7 @@ with Site() as site:
     site.until(lambda: site.cli("get", key, at=[PROXY]).returncode == 0, "the range is not served")
     made = site.cli("backup", place, "--partial", at=[PROXY])
     if "is partial" not in made.stderr:
-        give_up(f"no partial backup was made: {made.stderr}")
+        fail(f"no partial backup was made: {made.stderr}")
     site.heal()
     merged = site.cli("restore", place, "--partial", "--merge", "--from", key, "--to", key + "+", "--timeout", "20s")
     judge("already had 1 of" not in merged.stdout, f"the backup lacks {key}: {merged.stderr}", f"the backup has {key}")

@@ -12,7 +12,7 @@ import subprocess
 from certclient import Secure, issue, key, start_proxy
 from floods import first_refusal, flood
 from rawclient import Cluster, failure, get, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, PROXY_PORT, CONNECTIONS, IN_FLIGHT = 14270, 14269, 16, 32
 SLOW_LINK = [
@@ -29,7 +29,7 @@ with Cluster(PORT, 1, secure=True) as cluster:
         flooders = issue(cluster, "gate-4", "scanner:4")
         victim = Secure(PROXY_PORT, issue(cluster, "gate-9", "scanner:9"))
         if refusal := failure(victim.one(get(key(9)))):
-            give_up(f"a lookup failed before the flood: {refusal}")
+            fail(f"a lookup failed before the flood: {refusal}")
         for connection in [Secure(PROXY_PORT, flooders) for _ in range(CONNECTIONS)]:
             flood(connection, put(key(4), bytes(65536)), IN_FLIGHT)
         refusal = first_refusal(victim, get(key(9)), seconds=10)

@@ -6,7 +6,7 @@
 import sys
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import fail, judge
 
 with Site() as site:
     site.found(1)
@@ -16,5 +16,5 @@ with Site() as site:
         site.until(lambda: site.cli("where", "P").returncode == 0, "the index was not built")
     runs = [site.ask("changes", "--cursor", site.data(0) + ".cursor") for _ in range(3)]
     if any(run.returncode for run in runs):
-        give_up("the feed failed")
+        fail("the feed failed")
     judge(runs[-1].stdout != "", f"the third run printed {runs[-1].stdout!r}")

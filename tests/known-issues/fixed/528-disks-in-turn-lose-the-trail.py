@@ -6,7 +6,7 @@ import shutil
 
 from computers import Site
 from rawclient import Conn, clear
-from verdict import give_up, judge
+from verdict import fail, judge
 
 with Site() as site:
 
@@ -18,7 +18,7 @@ with Site() as site:
     for batch in range(50):
         connection.many([clear(b"%d-%d-a" % (batch, n), b"%d-%d-b" % (batch, n) * 20) for n in range(100)])
     if (before := acts()) < 4000:
-        give_up(f"the trail has only {before} acts")
+        fail(f"the trail has only {before} acts")
     for machine in "abc":
         site.kill(machine)
         shutil.rmtree(f"{site.dir}/{machine}")

@@ -14,7 +14,7 @@ import urllib.request
 
 from computers import Site
 from rawclient import Conn, blob, varint
-from verdict import give_up, judge
+from verdict import fail, judge
 
 ANNOUNCE, ISSUE_CERTIFICATE = 30, 1
 
@@ -46,7 +46,7 @@ with Site() as site:
     for batch in range(30):
         connection.many([announce_certificate(100 * batch + n) for n in range(100)])
     if (before := acts()) < 1000:
-        give_up(f"the trail has only {before} acts")
+        fail(f"the trail has only {before} acts")
     empty("c")
     site.pause("a")
     site.start("b")

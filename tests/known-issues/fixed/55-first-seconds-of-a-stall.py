@@ -15,7 +15,7 @@ import tempfile
 import time
 
 from rawclient import Cluster, Conn, failure, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 PORT, IS_CONTROL, KEY = 17700, "control" in sys.argv, struct.pack(">IQ", 17, 1) + b"p"
 HANG = r"""
@@ -40,7 +40,7 @@ with tempfile.TemporaryDirectory() as folder:
         leader = int(json.loads(cluster.run("locate", "17", "--json"))["leader"].split(":")[1])
         conn, flags = Conn(leader), []
         if failure(conn.one(put(KEY, b"before"))):
-            give_up("the group does not serve")
+            fail("the group does not serve")
         for node in {0, 1, 2} - {leader - PORT}:
             if IS_CONTROL:
                 cluster.kill_one(node)

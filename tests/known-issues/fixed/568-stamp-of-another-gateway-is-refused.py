@@ -12,7 +12,7 @@ import subprocess
 
 from partitions import Site
 from rawclient import BIN, blob, num, parse
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, NODES, PROXY_PORTS, AHEAD_MS, TOO_LATE = 13600, 12, [13620, 13621], 300_000, "4"
 
@@ -43,7 +43,7 @@ with Site(PORT) as site:
     ports = [*range(PORT, PORT + NODES), *PROXY_PORTS]
     stamps = [call(port, "GetStamp", blob(1, key(port))) for port in ports]
     if any(isinstance(now, str) for now in stamps):
-        give_up(f"GetStamp failed: {stamps}")
+        fail(f"GetStamp failed: {stamps}")
     pairs, answers = list(itertools.product(stamps, ports)), []
     for number, (now, port) in enumerate(pairs):
         deadline = blob(14, num(1, now[1] + AHEAD_MS) + b"\x11" + now[2])
@@ -51,5 +51,5 @@ with Site(PORT) as site:
     for proxy in proxies:
         proxy.kill()
 if others := {answer for answer in answers if isinstance(answer, str)} - {TOO_LATE}:
-    give_up(f"puts failed with the statuses {others}")
+    fail(f"puts failed with the statuses {others}")
 judge(TOO_LATE in answers, f"{answers.count(TOO_LATE)} of {len(pairs)} puts were refused as too late")

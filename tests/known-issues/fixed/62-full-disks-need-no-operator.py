@@ -23,7 +23,7 @@ import time
 
 from patience import eventually
 from rawclient import BIN, Conn, delete, failure, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 P, MODE = 26150, sys.argv[1]
 COUNT, KEY, d, nodes, over = 6 if MODE == "two" else 3, "17/1/p", tempfile.mkdtemp(), {}, threading.Event()
@@ -40,7 +40,7 @@ def cli(*args):
 
 def succeed(*args: str) -> str:
     done = eventually(lambda: cli(*args), lambda done: done.returncode == 0)
-    return give_up(done.stderr) if done.returncode else done.stdout
+    return fail(done.stderr) if done.returncode else done.stdout
 
 
 def start(i):
@@ -98,7 +98,7 @@ def write(megabytes, depot=18):
         while failures := set(filter(None, map(failure, conn.many(puts)))):
             assert all(why.startswith("BUSY") for why in failures), failures
             if time.time() > deadline:
-                give_up(f"the records were not written: {failures}")
+                fail(f"the records were not written: {failures}")
         time.sleep(0.05)
 
 

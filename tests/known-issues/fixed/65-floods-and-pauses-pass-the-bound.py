@@ -13,7 +13,7 @@ import time
 
 from memory import MeasuredSite
 from rawclient import failure, num, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 CALLERS, DEPOTS, VALUE = 12, 12, os.urandom(65536)
 BURST = 2500
@@ -54,7 +54,7 @@ with MeasuredSite(cache_mb=32, library="slow-sync.c", machines="abcd") as site:
     for _ in range(CALLERS):
         threading.Thread(target=flood, args=[site], daemon=True).start()
     if not acknowledged.wait(60):
-        give_up("no put was acknowledged")
+        fail("no put was acknowledged")
     began = time.monotonic()
     for machines, seconds in itertools.cycle(PAUSES):
         if peak_mb(site) > site.bound_mb or time.monotonic() + seconds > began + LAST_PAUSE_ENDS_BY_SECONDS:

@@ -15,7 +15,7 @@ import sys
 import time
 
 from rawclient import Cluster, Conn, blob, failure, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 P = 26170
 edges = [struct.pack(">IQ", depot, 1 << 60) + b"p" for depot in range(1, 201)]
@@ -37,7 +37,7 @@ with Cluster(P, 12, "--cache-mb", 32) as c:
     )
     assert load.returncode in (0, 4), load.stderr
     conn = Conn(P)
-    routes = [conn.insist(blob(9, key)).get(5) or give_up("an edge could not be located") for key in edges]
+    routes = [conn.insist(blob(9, key)).get(5) or fail("an edge could not be located") for key in edges]
     members = [frozenset(int(port) - P for port in re.findall(rb"127.0.0.1:(\d{5})", route)) for route in routes]
     spread = collections.Counter(members).most_common()
     print("depots by the machines that hold their edge:", [(sorted(machines), n) for machines, n in spread])

@@ -14,7 +14,7 @@ import sys
 import time
 
 from rawclient import Cluster, Conn, blob, failure, put
-from verdict import give_up, judge
+from verdict import fail, judge
 
 P = 26170
 DEPOTS = range(1, 17)
@@ -33,7 +33,7 @@ with Cluster(P, 12, "--cache-mb", 32) as c:
             time.sleep(PERIOD / len(DEPOTS))
     routes = conn.many([blob(9, next_key(depot)) for depot in DEPOTS])
     if any(failure(reply) for reply in routes):
-        give_up("an edge could not be located")
+        fail("an edge could not be located")
     members = [frozenset(int(port) - P for port in re.findall(rb"127.0.0.1:(\d{5})", reply[5])) for reply in routes]
     spread = collections.Counter(members).most_common()
     print("depots by the machines that hold their edge:", [(sorted(machines), n) for machines, n in spread])

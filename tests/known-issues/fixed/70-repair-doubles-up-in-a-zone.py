@@ -17,7 +17,7 @@ import sys
 import tempfile
 import time
 
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 BIN, BASE, ZONES = os.environ["RIGHTLINK"], 17780, "abcabdd" if "seven" in sys.argv else "abcabd"
 VICTIMS = [5, 6] if "two" in sys.argv else [2] if "seven" in sys.argv else [5]
@@ -47,7 +47,7 @@ try:
         )
     time.sleep(2)
     if cli("init").returncode or cli("set", "repair-after", "2s").returncode:
-        give_up("the cluster was not founded")
+        fail("the cluster was not founded")
     if doubled(status()):
         give_up("a zone held a majority from the start")
     for victim in VICTIMS:
@@ -56,7 +56,7 @@ try:
     time.sleep(30)
     now = status()
     if any(at(victim) in group["replicas"] for group in now["group_details"] for victim in VICTIMS):
-        give_up("the machine was not replaced")
+        fail("the machine was not replaced")
     judge(
         doubled(now),
         f"after the repair, with {len({zone[at(i)] for i in nodes})} zones up and {now['groups_moving']} groups moving, "

@@ -18,7 +18,7 @@ import tempfile
 import time
 
 from rawclient import BIN, Conn, put
-from verdict import give_up, judge
+from verdict import fail, give_up, judge
 
 BASE, ZONES, LONE, VICTIMS = 17800, "aaaabbbbccccd" + "d" * ("pair" in sys.argv), 12, range(8, 12)
 IS_LARGE = "large" in sys.argv
@@ -58,7 +58,7 @@ try:
         )
     time.sleep(2)
     if cli("init").returncode or cli("set", "repair-after", "2s").returncode:
-        give_up("the cluster was not founded")
+        fail("the cluster was not founded")
     conn = Conn(BASE)
     for _ in range(400):
         conn.many([put(os.urandom(8), os.urandom(8000)) for _ in range(50)])

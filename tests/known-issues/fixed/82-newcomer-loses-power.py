@@ -67,7 +67,7 @@ def empty_once_it_is_a_member(site, home):
     site.until(lambda: has_its_seats(site), "the newcomer did not get its seats", seconds=90)
     site.until(lambda: site.cli("hold", "balance", "1h").returncode == 0, "the balancing was not held")
     depots = itertools.count(8)
-    key = site.until(lambda: import_elsewhere(site, next(depots)), "every import went to the newcomer")
+    key = site.if_lucky(lambda: import_elsewhere(site, next(depots)), "every import went to the newcomer")
     site.put(key, "saved")
     site.until_well(seconds=90)
     site.kill("d")

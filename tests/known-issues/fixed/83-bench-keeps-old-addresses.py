@@ -8,7 +8,7 @@ from pathlib import Path
 
 from computers import Site
 from rawclient import BIN
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, KEY = 12400, "9999/1798761600000000/p"
 with Site("a", watermarks=True) as site:
@@ -31,7 +31,7 @@ with Site("a", watermarks=True) as site:
     site.kill("a")
     start_at("127.0.0.3")
     if site.get(KEY, seconds=5) != "saved":
-        give_up("the machine did not serve again")
+        fail("the machine did not serve again")
     if bench.wait() not in (0, 4):
-        give_up(f"bench exited with {bench.returncode}")
+        fail(f"bench exited with {bench.returncode}")
     judge(bench.returncode == 4, "requests of bench failed although the machine served", "bench followed the machine")

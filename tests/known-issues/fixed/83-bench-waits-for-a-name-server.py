@@ -11,7 +11,7 @@ from pathlib import Path
 
 from computers import Site
 from rawclient import BIN
-from verdict import give_up, judge
+from verdict import fail, judge
 
 PORT, KEY = 12400, "9999/1798761600000000/p"
 with Site("a", watermarks=True) as site, socket.socket(type=socket.SOCK_DGRAM) as name_server:
@@ -37,7 +37,7 @@ with Site("a", watermarks=True) as site, socket.socket(type=socket.SOCK_DGRAM) a
     hosts.write_text("127.0.0.1 machine.test\n")
     site.start("a", join=name, listen=address)
     if site.get(KEY, seconds=5) != "saved":
-        give_up("the machine did not serve again")
+        fail("the machine did not serve again")
     if bench.wait() not in (0, 4):
-        give_up(f"bench exited with {bench.returncode}")
+        fail(f"bench exited with {bench.returncode}")
     judge(bench.returncode == 4, "requests of bench failed although the machine served", "bench went on")

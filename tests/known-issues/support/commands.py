@@ -4,7 +4,7 @@ import subprocess
 from typing import Any
 
 from patience import eventually
-from verdict import give_up
+from verdict import fail
 
 REFUSED, UNKNOWN = 3, 4
 Done = subprocess.CompletedProcess[str]
@@ -16,12 +16,12 @@ def until_answered(command: list[str], **options: Any) -> Done:
 
 
 def run(command: list[str], check: bool = False, **options: Any) -> Done:
-    """With `check`, the command is part of the set-up. If it runs out of time, the case has shown nothing."""
+    """With `check`, the command is part of the set-up. The case fails if it does not succeed."""
     if not check:
         return subprocess.run(command, capture_output=True, text=True, **options)
     done = until_answered(command, **options)
     if done.returncode in (REFUSED, UNKNOWN):
-        give_up(f"`{command[1]}` exited with {done.returncode}: {done.stderr}")
+        fail(f"`{command[1]}` exited with {done.returncode}: {done.stderr}")
     if done.returncode:
         raise RuntimeError(f"`{' '.join(command)[:300]}` exited with {done.returncode}: {done.stderr}")
     return done

@@ -6,7 +6,7 @@ import tempfile
 
 from commands import Commands
 from patience import eventually
-from verdict import give_up
+from verdict import fail, give_up
 
 
 class Nodes(Commands):
@@ -25,6 +25,11 @@ class Nodes(Commands):
         self.kill(*nodes, how=signal.SIGTERM)
 
     def until(self, holds, complaint, seconds=None):
+        """Waits for something that the store must do."""
+        return eventually(holds, seconds=self.timeout if seconds is None else seconds) or fail(complaint)
+
+    def if_lucky(self, holds, complaint, seconds=None):
+        """Waits for something that the fault needs, and that nothing promises."""
         return eventually(holds, seconds=self.timeout if seconds is None else seconds) or give_up(complaint)
 
     def __enter__(self):

@@ -13,7 +13,7 @@ import subprocess
 from nodes import Nodes
 from patience import eventually
 from rawclient import BIN
-from verdict import give_up
+from verdict import fail, give_up
 
 OPERATOR = "operator"
 
@@ -110,7 +110,7 @@ class Site(Nodes):
     def fill(self, records, value="old", at=None):
         done = self.cli("import", at=at, input="".join(f"{n % 9 + 1},{n},p,{value}\n" for n in range(records)))
         if done.returncode:
-            give_up("import: " + done.stderr)
+            fail("import: " + done.stderr)
 
     def count(self, at=None, seconds=20):
         """How many records a scan returns, or None if every scan is refused for so long."""

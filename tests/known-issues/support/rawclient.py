@@ -14,7 +14,7 @@ from typing import Any
 import commands
 from patience import PATIENCE_SECONDS, eventually
 from rig import LocalCluster
-from verdict import give_up
+from verdict import fail
 
 BIN = os.environ["RIGHTLINK"]
 KINDS = dict(enumerate("UNKNOWN INVALID UNAVAILABLE BUSY OVERLOADED DISK_FULL FORGOTTEN DENIED".split())) | {12: "ROLLED_BACK"}
@@ -141,7 +141,7 @@ class PatientCluster(LocalCluster):
         try:
             super().up(*flags)
         except RuntimeError as error:
-            give_up(f"the cluster was not founded: {error}")
+            fail(f"the cluster was not founded: {error}")
 
     def run(self, *words: object, nodes: Iterable[int] | None = None, allowed: Container[int] | None = None) -> str:
         if allowed is not None:

@@ -10,7 +10,7 @@ import sys
 import threading
 import traceback
 
-KEPT, BROKEN, NOT_SET_UP, CRASHED = 70, 71, 72, 73
+KEPT, BROKEN, NOT_SET_UP, CRASHED, STUCK = 70, 71, 72, 73, 74
 dead_threads = []
 
 
@@ -31,8 +31,13 @@ def judge(is_broken, finding, otherwise=None):
 
 
 def give_up(reason):
-    """Ends a case that could not bring about the situation which it is to judge. It has then shown nothing."""
+    """Ends a case whose fault needs luck, such as a placement or a race, and has not had it. It has shown nothing, and is run again."""
     raise Verdict(NOT_SET_UP, reason)
+
+
+def fail(reason):
+    """Ends a case on whose way the store has not done what it must. That is a broken promise too, so the case is not run again."""
+    raise Verdict(STUCK, reason)
 
 
 def note_death(death):
