@@ -92,11 +92,12 @@ all_passed() {
     ! compgen -G "$LOGS/*.failed" >/dev/null
 }
 
-# Prints every stage's verdict and time, and exits.
+# Prints every stage's verdict and time, then the retries and the failed tests, and exits.
 finish() {
     local pattern
     echo
     cat "$LOGS/summary"
+    tools/ci/digest "$LOGS"
     all_passed || stop "Some stages failed. Their output is above, and in $LOGS."
     for pattern in "${CHOSEN[@]}"; do
         [ -n "${matched[$pattern]:-}" ] || stop "No stage is called $pattern."
