@@ -44,7 +44,7 @@ fn a_directory_of_format_7_or_8_is_refused_untouched_with_the_way_to_bring_it_ov
 #[test]
 fn the_backup_of_every_release_is_restored() {
     let lines = |text: &str| Vec::from_iter(text.lines().map(String::from));
-    for (archive, expired) in release::ALL.into_iter().zip([0, 0, 0, 100, 100]) {
+    for (archive, expired) in release::ALL.into_iter().zip([0, 0, 0, 100, 100, 100]) {
         let (cluster, files) = (Cluster::up(1, ""), release::unpack(archive));
         cluster.run(&format!("restore {}/backup", files.path().display())).succeeds();
         // A continued backup keeps what retention has removed, which is the year 2020 of depot 9.
@@ -55,6 +55,7 @@ fn the_backup_of_every_release_is_restored() {
             restored.retain(|line| !in_2020.contains(line));
         }
         release::assert_same_records(&restored.join("\n"), files.path());
+        release::assert_same_tables(&cluster, files.path());
     }
 }
 
@@ -113,5 +114,5 @@ async fn upgrade_twice(archive: &str) {
     fs::remove_dir_all(data).unwrap();
     cluster.local_command("up").succeeds();
     cluster.at_rest(4).await;
-    release::assert_whole(&cluster, 10);
+    release::assert_whole(&cluster, 11);
 }

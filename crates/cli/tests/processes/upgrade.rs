@@ -1,4 +1,4 @@
-//! `rightlink upgrade`, and the files of the last release. `tools/release/rolling-upgrade` runs that release itself.
+//! `rightlink upgrade`, and the files of formats 9 and 10. `tools/release/rolling-upgrade` runs those releases themselves.
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
@@ -29,9 +29,18 @@ fn assert_outlasts_a_crash(cluster: &Cluster, format: u32, can_go_back: bool) {
 }
 
 #[tokio::test]
-async fn the_directories_of_the_last_release_keep_every_record_through_each_step_of_an_upgrade() {
-    let cluster = Cluster::of_release(release::FORMAT_9);
-    release::assert_whole(&cluster, 9);
+async fn the_directories_of_format_9_keep_every_record_through_each_step_of_an_upgrade() {
+    upgrade_in_steps(release::FORMAT_9, 9).await;
+}
+
+#[tokio::test]
+async fn the_directories_of_format_10_keep_every_record_through_each_step_of_an_upgrade() {
+    upgrade_in_steps(release::FORMAT_10, 10).await;
+}
+
+async fn upgrade_in_steps(archive: &str, format: u32) {
+    let cluster = Cluster::of_release(archive);
+    release::assert_whole(&cluster, format);
     let old =
         cluster.run("scan --json --hex --from 00 --limit 1").json()["key_hex"].as_str().unwrap().to_owned();
     let revision = cluster.run(&format!("get --hex {old} --json")).json()["revision"].clone();
@@ -39,9 +48,9 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     cluster.run("upgrade finalize").fails(2, "add --yes");
     cluster.local.kill(&[2]).unwrap();
     cluster.run("upgrade finalize --yes").fails(3, &format!("{} gives no report", cluster.local.address(2)));
-    assert_outlasts_a_crash(&cluster, 9, true);
+    assert_outlasts_a_crash(&cluster, format, true);
     assert!(!cluster.run("status").succeeds().contains("An upgrade has not been finished"));
-    assert_eq!(formats_on_disk(&cluster), [9; 4]);
+    assert_eq!(formats_on_disk(&cluster), [format; 4]);
 
     let (client, first) = (cluster.client().await, cluster.local.address(0));
     let ask = async |request| client.admin(&first, AdminRequest::Upgrade(request)).await;
@@ -50,7 +59,7 @@ async fn the_directories_of_the_last_release_keep_every_record_through_each_step
     ask(UpgradeRequest::Seal(Format::NEWEST)).await.unwrap();
     assert_eq!(formats_on_disk(&cluster)[0], 11);
     until("its peers have sealed their directories too", || formats_on_disk(&cluster) == [11; 4]).await;
-    assert_outlasts_a_crash(&cluster, 9, false);
+    assert_outlasts_a_crash(&cluster, format, false);
     assert!(cluster.run("upgrade status").succeeds().contains("Run it again"));
     assert!(cluster.run("status").succeeds().contains("! An upgrade has not been finished"));
 
@@ -79,10 +88,19 @@ async fn finalize_seals_nothing_while_the_rosters_group_is_lost() {
 }
 
 #[test]
-fn the_backup_of_the_last_release_is_continued_before_and_after_finalize_and_then_restored() {
-    let files = release::unpack(release::FORMAT_9);
+fn the_backup_of_format_9_is_continued_before_and_after_finalize_and_then_restored() {
+    continue_and_restore(release::FORMAT_9);
+}
+
+#[test]
+fn the_backup_of_format_10_is_continued_before_and_after_finalize_and_then_restored() {
+    continue_and_restore(release::FORMAT_10);
+}
+
+fn continue_and_restore(archive: &str) {
+    let files = release::unpack(archive);
     let backup = files.path().join("backup").display().to_string();
-    let cluster = Cluster::of_release(release::FORMAT_9);
+    let cluster = Cluster::of_release(archive);
     let increment = || cluster.run(&format!("backup {backup} --incremental")).succeeds();
     cluster.run("put 12/1/1Z1 new").succeeds();
     cluster.run("delete empty").succeeds();
@@ -102,11 +120,13 @@ fn the_backup_of_the_last_release_is_continued_before_and_after_finalize_and_the
     assert_eq!(expired.lines().count(), 100);
     expected.extend(release::copy_after(&expired));
     assert!(release::copy_after(&cluster.run("scan --json --hex").succeeds()) == expected);
+    release::assert_same_tables(&cluster, files.path());
 }
 
 /// That release could not decode it.
 #[tokio::test]
 async fn a_roster_of_the_newest_format_is_not_sent_to_a_machine_of_an_earlier_release() {
+    assert_nothing_is_sent(10, "does not know this request").await;
     assert_nothing_is_sent(9, "does not know this request").await;
     assert_nothing_is_sent(7, "rightlink-49cb1986 upgrade finalize").await;
 }

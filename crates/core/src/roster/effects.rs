@@ -42,10 +42,13 @@ const LONG: Duration = Duration::from_secs(30 * 24 * 3600);
 fn no_entry_changes_its_effect_while_an_older_log_is_read() {
     let line =
         |(seed, zones)| format!("zones {zones:?}: {:016x}\n", History::digest(Format::V7, zones, seed));
-    let line_of_9 = |(seed, zones)| {
-        format!("format 9, zones {zones:?}: {:016x}\n", History::digest(Format::V9, zones, seed))
+    let lines_of = |format| {
+        (0..).zip(LAYOUTS).map(move |(seed, zones)| {
+            format!("format {format}, zones {zones:?}: {:016x}\n", History::digest(format, zones, seed))
+        })
     };
-    let found: String = (0..).zip(LAYOUTS).map(line).chain((0..).zip(LAYOUTS).map(line_of_9)).collect();
+    let later = [Format::V9, Format::V10].into_iter().flat_map(lines_of);
+    let found: String = (0..).zip(LAYOUTS).map(line).chain(later).collect();
     let pinned = fs::read_to_string(PINNED).unwrap();
     let (since, digests) = pinned.strip_prefix(HEADING).unwrap().split_once(".\n\n").unwrap();
     let (since, oldest) = (since.parse::<u32>().unwrap(), FORMAT.reads.oldest);
@@ -76,12 +79,12 @@ struct History {
 }
 
 impl History {
-    /// In format 9, two nodes share each host, and those of every other history have two shards.
+    /// From format 9 on, two nodes share each host, and those of every other history have two shards.
     fn digest(format: Format, zones: &[u32], seed: u64) -> u64 {
         let name = |zone| if zones.len() == 1 { String::new() } else { format!("z{zone}") };
         let names = zones.iter().enumerate().flat_map(|(zone, &size)| (0..size).map(move |_| name(zone)));
         let mut applicants: Vec<_> = (1..).zip(names).map(|(number, zone)| applicant(number, zone)).collect();
-        if format == Format::V9 {
+        if format >= Format::V9 {
             let on_shared_host = |(number, node)| {
                 let address = format!("shared{}:{}", number / 2, 1 + number % 2).into();
                 (Applicant { address, ..node }, 1 + seed as usize % 2)

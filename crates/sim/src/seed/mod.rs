@@ -100,6 +100,7 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
         fills::draw,
         atomics::draw,
         snapshots::draw,
+        upgrade::draw_from_last_release,
     ];
     let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();

@@ -11,7 +11,7 @@ use crate::world::{Finalizer, World};
 
 const ONE_SEED_IN: u8 = 4;
 
-/// Draws the plan of a further cluster for some seeds, which begins in the last release's format.
+/// Draws the plan of a further cluster for some seeds, which begins in the oldest format that is served.
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 78);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |_| true)?;
@@ -31,6 +31,19 @@ pub fn draw_with_features(seed: u64) -> Option<(Plan, Rng)> {
         std::iter::repeat_with(|| dice.u64(..)).find_map(if has_readers { draw } else { kind })?;
     plan.setup.format = Format::OLDEST_SERVED;
     Some((Plan { has_mirror: has_readers, has_tracker: has_readers, ..plan }, rng))
+}
+
+/// Draws one that begins in the last release's format, which has tables, atomic writes and snapshots too.
+pub fn draw_from_last_release(seed: u64) -> Option<(Plan, Rng)> {
+    let mut dice = Rng::with_seed(seed.rotate_left(32) ^ 10);
+    if dice.u8(..ONE_SEED_IN) > 0 {
+        return None;
+    }
+    let kinds = [draw_with_features, draw_with_features, super::atomics::draw, super::snapshots::draw];
+    let kind = pick(&kinds, &mut dice);
+    let (mut plan, rng) = std::iter::repeat_with(|| dice.u64(..)).find_map(kind)?;
+    plan.setup.format = Format::V10;
+    Some((plan, rng))
 }
 
 pub struct Upgrade {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rightlink_protocol::codec;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -13,13 +15,15 @@ use super::{Cluster, run};
 pub const FORMAT_7: &str = "tests/release-53923e61/cluster.tar.gz";
 pub const FORMAT_8: &str = "tests/release-ddb46317/cluster.tar.xz";
 pub const FORMAT_9: &str = "tests/release-49cb1986/cluster.tar.xz";
+pub const FORMAT_10: &str = "tests/release-d796e2ab/cluster.tar.xz";
 /// Every release's archive. Those of formats 4 and 5 hold only a backup and its records.
-pub const ALL: [&str; 5] = [
+pub const ALL: [&str; 6] = [
     "tests/release-77fe66ff/backup.tar.xz",
     "tests/release-61b4a9fe/backup.tar.xz",
     FORMAT_7,
     FORMAT_8,
     FORMAT_9,
+    FORMAT_10,
 ];
 
 const HEADER_BYTES: usize = 16;
@@ -37,14 +41,31 @@ pub fn unpack(archive: &str) -> TempDir {
 
 /// Fails unless the output of `scan --json` has exactly the records that the release printed.
 pub fn assert_same_records(scanned: &str, dir: &Path) {
-    let parse = |text: &str| -> Vec<Value> { text.lines().map(|line| line.parse().unwrap()).collect() };
     let (found, expected) = (parse(scanned), parse(&fs::read_to_string(dir.join("records.json")).unwrap()));
     assert!(expected.len() > 800);
     assert_eq!(found.iter().zip(&expected).find(|(found, expected)| found != expected), None);
     assert_eq!(found.len(), expected.len());
 }
 
-/// Fails unless the cluster is in this format, and has the release's records and settings, and its index and cursor if it had those.
+/// Fails unless the cluster has exactly the tables that the release had, if it had any, with the records that it printed.
+pub fn assert_same_tables(cluster: &Cluster, dir: &Path) {
+    if dir.join("loads.json").exists() {
+        for table in ["loads", "events"] {
+            let expected = fs::read_to_string(dir.join(format!("{table}.json"))).unwrap();
+            assert_eq!(
+                parse(&cluster.run(&format!("scan --table {table} --json")).succeeds()),
+                parse(&expected)
+            );
+        }
+        cluster.run("scan --table gone").fails(2, "gone");
+    }
+}
+
+fn parse(lines: &str) -> Vec<Value> {
+    lines.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// Fails unless the cluster is in this format, and has the release's records and settings, and its index, cursors, tables and snapshot if it had those.
 pub fn assert_whole(cluster: &Cluster, format: u32) {
     assert_eq!(cluster.run("upgrade status --json").json()["format"], format);
     assert_same_records(&cluster.run("scan --json").succeeds(), cluster.dir());
@@ -55,18 +76,27 @@ pub fn assert_whole(cluster: &Cluster, format: u32) {
         let records = fs::read_to_string(cluster.dir().join("records.json")).unwrap();
         let found = cluster.run("where 1Z12 --json --timeout 60s").succeeds();
         assert_eq!(found.lines().count(), records.matches(r#""parcel":"1Z12""#).count());
-        assert_feed_goes_on(cluster);
+        assert_feed_goes_on(cluster, "default", "cursor", "changes.json");
+    }
+    assert_same_tables(cluster, cluster.dir());
+    if let Ok(snapshot) = fs::read_to_string(cluster.dir().join("snapshot")) {
+        let expected = fs::read_to_string(cluster.dir().join("at-snapshot.json")).unwrap();
+        assert!(
+            parse(&cluster.run(&format!("scan --json --snapshot {snapshot}")).succeeds()) == parse(&expected)
+        );
+        assert_feed_goes_on(cluster, "loads", "loads.cursor", "loads-changes.json");
     }
 }
 
 /// Goes on from the release's cursor, and checks that its reader ends with an exact copy.
-fn assert_feed_goes_on(cluster: &Cluster) {
+fn assert_feed_goes_on(cluster: &Cluster, table: &str, saved: &str, printed: &str) {
     let cursor = cluster.dir().join("copy-of-the-cursor");
-    fs::copy(cluster.dir().join("cursor"), &cursor).unwrap();
-    let earlier = fs::read_to_string(cluster.dir().join("changes.json")).unwrap();
-    let later = cluster.run(&format!("changes --json --hex --cursor {}", cursor.display())).succeeds();
+    fs::copy(cluster.dir().join(saved), &cursor).unwrap();
+    let earlier = fs::read_to_string(cluster.dir().join(printed)).unwrap();
+    let read = |command: &str| cluster.run(&format!("{command} --table {table} --json --hex")).succeeds();
+    let later = read(&format!("changes --cursor {}", cursor.display()));
     assert!(later.lines().count() < earlier.lines().count() / 2, "it began again");
-    assert!(copy_after(&(earlier + &later)) == copy_after(&cluster.run("scan --json --hex").succeeds()));
+    assert!(copy_after(&(earlier + &later)) == copy_after(&read("scan")));
 }
 
 /// Returns the values that a reader has after these lines of `changes --json --hex` or `scan --json --hex`.
@@ -101,9 +131,14 @@ pub fn pose_as_their_computer(dir: &Path) -> File {
     }
     let watermarks = files_in(&dir.join("watermarks")).flat_map(|node| files_in(&node));
     for path in watermarks.filter(|path| path.extension().unwrap() == "watermark") {
-        let mut slots = fs::read(&path).unwrap();
+        let (mut slots, written) = (fs::read(&path).unwrap(), path.metadata().unwrap().mtime() as u64);
+        // The time of creation follows a mark of any length, and may be followed by a copy of a frame.
+        let is_creation = |bytes: &[u8]| matches!(codec::decode(bytes), Ok(Some::<u64>(created)) if created.abs_diff(written) < 3600);
         for slot in slots.chunks_mut(WATERMARK_SLOT_BYTES) {
-            edit_sealed(slot, |value| drop(value.splice(value.len() - TIME_OF_CREATION_BYTES.., [0])));
+            edit_sealed(slot, |value| {
+                let at = value.windows(TIME_OF_CREATION_BYTES).position(is_creation).unwrap();
+                value.splice(at..at + TIME_OF_CREATION_BYTES, [0]);
+            });
         }
         fs::write(path, slots).unwrap();
     }
