@@ -1,6 +1,6 @@
 //! The change feed. [`Poller`] decides what to ask, and this gives it a client and a clock.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::{BoxFuture, FutureExt};
 use futures_util::stream::{FuturesUnordered, StreamExt};
@@ -23,6 +23,12 @@ use crate::{Client, Error, ScanKey, Table};
 const PAGES_A_TURN: usize = 128;
 /// A feed with small pages holds about so many of them that it has read ahead.
 const PAGES_AHEAD: usize = 64;
+/// A feed of several ranges waits for so many pages at once, since it holds them all if its reader then stops.
+const PAGES_AWAITED: usize = 32;
+/// Once none of them has come for this long, it asks for more. Ranges that are down must hold back no others.
+const OVERDUE_AFTER: Duration = Duration::from_millis(100);
+/// A page takes up to so many times its size in memory, since it keeps the buffers into which it was read.
+const PAGE_GROWTH: usize = 3;
 const BEGIN_AGAIN: &str = "Discard your copy, and begin again without a cursor";
 
 /// What a feed has learnt of some of its keys.
@@ -48,6 +54,14 @@ pub struct Feed {
     last_covered: Fences,
     calls: FuturesUnordered<BoxFuture<'static, Answered>>,
     pages_under_way: usize,
+    /// So many of those are no longer awaited.
+    pages_overdue: usize,
+    /// When a page was last asked for.
+    asked_at: Time,
+    /// The size of the largest page so far. A page ends with the row that passes its limit.
+    largest_page_bytes: usize,
+    /// The pollers take turns, beginning with this one.
+    next_place: usize,
     pages_in_turn: usize,
     /// Why a group last failed to say where it has changed.
     watch_failure: Option<Error>,
@@ -120,6 +134,10 @@ impl Client {
             passed: Seen::default(),
             calls: FuturesUnordered::new(),
             pages_under_way: 0,
+            pages_overdue: 0,
+            asked_at: Time::ZERO,
+            largest_page_bytes: 0,
+            next_place: 0,
             pages_in_turn: 0,
             watch_failure: None,
         }
@@ -193,16 +211,22 @@ impl Feed {
                 tokio::task::yield_now().await;
             }
             let now = self.now();
-            for place in 0..self.pollers.len() {
-                if let Some(update) = self.poll(place, now)? {
+            for _ in 0..self.pollers.len() {
+                if self.awaits_enough() {
+                    break;
+                }
+                if let Some(update) = self.poll(self.next_place, now)? {
                     return Ok(Some(update));
                 }
+                self.next_place = (self.next_place + 1) % self.pollers.len();
             }
             if self.pollers.iter().all(Poller::has_ended) {
                 return Ok(None);
             }
             let going = self.pollers.iter().filter(|poller| !poller.has_ended());
             let pause = going.map(Poller::wake_at).fold(Time::NEVER, Time::min).max(now) - now;
+            let pause =
+                if self.awaits_enough() { (self.asked_at + OVERDUE_AFTER).max(now) - now } else { pause };
             if self.calls.is_empty() {
                 sleep(pause).await;
             } else if let Ok(Some((place, asked, answer))) = timeout(pause, self.calls.next()).await {
@@ -210,11 +234,19 @@ impl Feed {
                     Asked::Sweep(ticket) => self.handle_swept(place, ticket, answer)?,
                     Asked::Page(span) => {
                         self.pages_under_way -= 1;
+                        self.pages_overdue = self.pages_overdue.min(self.pages_under_way);
                         return self.handle_answer(place, span, answer).map(Some);
                     }
                 }
+            } else if self.awaits_enough() {
+                self.pages_overdue = self.pages_under_way;
             }
         }
+    }
+
+    /// Whether no further range should be asked just now. Each poller bounds its own requests.
+    fn awaits_enough(&self) -> bool {
+        self.pollers.len() > 1 && self.pages_under_way - self.pages_overdue >= PAGES_AWAITED
     }
 
     /// Begins a poller's requests that are due, and returns an update if it has one without those.
@@ -233,7 +265,7 @@ impl Feed {
                 return self.handle_page(place, span, page, receipt).map(Some);
             }
             request.scan.max_bytes = self.page_bytes;
-            self.pages_under_way += 1;
+            (self.pages_under_way, self.asked_at) = (self.pages_under_way + 1, now);
             self.call(place, Asked::Page(span), Op::Changes(Box::new(request)), seen);
         }
         Ok(None)
@@ -332,7 +364,7 @@ impl Feed {
 
     /// Returns about how much the feed comes to hold if no further update is taken.
     pub fn bytes_in_flight(&self) -> usize {
-        self.pages_under_way * self.page_bytes as usize
+        self.pages_under_way * (self.page_bytes as usize).max(PAGE_GROWTH * self.largest_page_bytes)
             + self.pollers.iter().map(Poller::bytes_ahead).sum::<usize>()
     }
 
@@ -346,6 +378,8 @@ impl Feed {
         span: Span,
         answer: Result<Answer, Error>,
     ) -> Result<Update, Error> {
+        let bytes = answer.as_ref().map_or(0, |answer| answer.outcome.payload_bytes());
+        self.largest_page_bytes = self.largest_page_bytes.max(bytes);
         let (error, refused) = match answer {
             Ok(Answer { outcome: Outcome::Changes(page), receipt, .. }) => {
                 return self.handle_page(place, span, page, receipt);

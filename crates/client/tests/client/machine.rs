@@ -115,6 +115,7 @@ impl State {
             Op::Admin(_) => Outcome::Admin(codec::encode(&AdminReply::Done).into()),
             Op::Scan(scan) => Outcome::Page(self.page(&scan)),
             Op::Write { id, write } => self.write(id.expect("the client gives every write an id"), write),
+            Op::Changes(_) if self.mute => Outcome::Pong,
             _ => unreachable!("no test sends one"),
         }
     }

@@ -243,3 +243,21 @@ async fn an_export_of_a_span_of_time_does_not_look_into_a_dead_range_after_that(
     let rows = export.next_page().await.unwrap().unwrap();
     assert_eq!(rows.iter().map(|(key, _)| key).collect::<Vec<_>>(), [&wanted[..]]);
 }
+
+/// Bug 791.
+#[tokio::test]
+async fn a_feed_of_many_ranges_asks_for_few_pages_at_once_unless_those_do_not_come() {
+    const PAGE_BYTES: usize = 1024;
+    let (machine, client) = start(1, 1000).await;
+    machine.state().mute = true;
+    let ranges = Vec::from_iter((0..200).map(|n| Fences::new(&key(2 * n), Some(&key(2 * n + 1)))));
+    let mut feed =
+        client.changes_in(&ranges, None, Until::CaughtUp).unwrap().with_page_bytes(PAGE_BYTES as u32);
+    assert!(feed.next_update().now_or_never().is_none());
+    assert_eq!(feed.bytes_in_flight(), 32 * PAGE_BYTES);
+    let deadline = std::time::Instant::now() + AMPLE;
+    while feed.bytes_in_flight() < ranges.len() * PAGE_BYTES {
+        assert!(std::time::Instant::now() < deadline, "the other ranges are not asked");
+        _ = tokio::time::timeout(BRIEF, feed.next_update()).await;
+    }
+}
