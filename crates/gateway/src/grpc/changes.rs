@@ -33,8 +33,9 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     let ranges = ranges_of(Fences::new(&start, end.as_deref()), &depots)?;
     let mut scans = Vec::from_iter(ranges.iter().map(|keys| Op::Scan(Scan::of(keys))));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
-    // Besides its pieces it has lists of receipts and lineages, which only decoding it would count.
-    let charged = (PIECE_BYTES * pieces_in(&cursor)?).max(CURSOR_GROWTH * cursor.len());
+    // Besides its pieces it has lists of receipts and lineages, which only decoding it would count. With no piece it is damaged.
+    let pieces = pieces_in(&cursor)?;
+    let charged = if pieces > 0 { (PIECE_BYTES * pieces).max(CURSOR_GROWTH * cursor.len()) } else { 0 };
     caller.keep(charged)?;
     scans.iter_mut().try_for_each(|scan| caller.admit(scan).map(drop))?;
     let (client, log) = caller.admit(&mut Op::Ping)?.noting_receipts();

@@ -63,3 +63,20 @@ async fn a_cursor_with_too_many_pieces_is_refused() {
         assert_eq!(web.call("Changes", &request).await.unwrap().0, status, "{pieces}");
     }
 }
+
+/// Bug 792: each takes four bytes of the cursor, and many times that once it is decoded.
+#[tokio::test]
+async fn a_cursor_with_millions_of_receipts_is_refused() {
+    const RESOURCE_EXHAUSTED: u8 = 8;
+    let cluster = Cluster::up(1, "--secure");
+    let reader = issue(&cluster, "ann", "reader");
+    let web = Intruder::new(&cluster, 0, Some(&reader)).connect_to_web().await.unwrap();
+    let pieces = [(Vec::<u8>::new(), 0u64, None::<()>)];
+    let (switches, lineages, receipts_follow) = ([0u8; 4], Vec::<u64>::new(), 0u8);
+    let receipts = vec![[1u8, 0, 0, 0]; 3_000_000];
+    let fields = (Fences::all(), None::<()>, &pieces[..], switches, lineages, receipts_follow, receipts);
+    let contents = [&b"rlcursor1"[..], &codec::encode(&fields)].concat();
+    let cursor = [&contents[..], &xxhash_rust::xxh3::xxh3_64(&contents).to_be_bytes()].concat().into();
+    let request = proto::ChangesRequest { cursor, ..Default::default() };
+    assert_eq!(web.call("Changes", &request).await.unwrap().0, RESOURCE_EXHAUSTED);
+}

@@ -224,6 +224,9 @@ impl Cursor {
             .ok_or(DamagedCursor)?;
         let tiles =
             pieces.keys().next() == Some(&range.low) && pieces.keys().skip(1).all(|low| range.contains(low));
+        if !tiles {
+            return Err(DamagedCursor);
+        }
         let index_switches = rest.first_chunk().copied().map_or(0, u32::from_be_bytes);
         let (lineages, rest): (Vec<Lineage>, _) = match rest.get(size_of::<u32>()..) {
             None | Some([]) => (Vec::new(), &[][..]),
@@ -236,8 +239,7 @@ impl Cursor {
             _ => Vec::new(),
         };
         let kept = kept.into_iter().map(|receipt| ((receipt.group, receipt.hash), receipt)).collect();
-        let cursor = Cursor { range, epoch, pieces, index_switches, table, kept, floor: None };
-        tiles.then_some(cursor).ok_or(DamagedCursor)
+        Ok(Cursor { range, epoch, pieces, index_switches, table, kept, floor: None })
     }
 
     /// Returns the most pieces that decoding these bytes can make. Each takes at least three of them.
