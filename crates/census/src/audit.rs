@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
+use rightlink_client::{AdminConnection, Error, FailureKind};
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::audit::{Act, Announcement, AuditEntry, AuditPage, EntryId, without_repeats};
-use rightlink_protocol::roster::TableChange;
+use rightlink_protocol::roster::{Catalogue, TableChange};
 use rightlink_wire::{Address, Author};
 use serde_json::{Value, json};
 
 use crate::fleet::{Fleet, for_each};
+use crate::table_names::TableNames;
 use crate::words::list;
 
 /// The acts that some machines know of.
@@ -47,6 +48,15 @@ impl Trail {
         }
         let effects = entries.values().filter(|entry| !entry.act.is_request()).cloned().collect();
         Trail { entries: without_repeats(entries.into_values().collect()), effects, unread }
+    }
+
+    /// Returns the names of these tables, and of those whose drops are in the trail.
+    pub fn table_names(&self, tables: &Catalogue) -> TableNames {
+        let dropped = self.entries.iter().filter_map(|entry| match &entry.act {
+            Act::Set(Setting::Table(name, TableChange::Drop(id))) => Some((*id, name.clone())),
+            _ => None,
+        });
+        dropped.chain(tables.iter().map(|table| (table.id, table.name.clone()))).collect()
     }
 }
 
@@ -90,19 +100,20 @@ async fn page(machine: &mut AdminConnection, before: Option<EntryId>, most: u32)
 }
 
 /// Returns an entry as `rightlink audit --json` prints it.
-pub fn to_json(entry: &AuditEntry) -> Value {
+pub fn to_json(entry: &AuditEntry, names: &TableNames) -> Value {
     let Author { name, address, via } = &entry.author;
     let mut line = json!({
         "time": time(entry.time),
         "who": who(name),
         "action": entry.act.name(),
-        "what": what(&entry.act),
+        "what": what(&entry.act, names),
         "address": address,
         "via": via.as_deref().map(who),
     });
     if let Some(keys) = entry.act.keys() {
-        line["from"] = ScanKey::show(&keys.low).into();
-        line["to"] = keys.high.key().map(|high| ScanKey::show(high)).into();
+        for (field, value) in names.to_json(keys).as_object().into_iter().flatten() {
+            line[field] = value.clone();
+        }
     }
     if let Act::Summary { since, .. } = entry.act {
         line["since"] = time(since).into();
@@ -111,13 +122,13 @@ pub fn to_json(entry: &AuditEntry) -> Value {
 }
 
 /// Returns an entry's time, author, action and details, as the cells of a table.
-pub fn to_cells(entry: &AuditEntry) -> [String; 4] {
+pub fn to_cells(entry: &AuditEntry, names: &TableNames) -> [String; 4] {
     let Author { name, address, via } = &entry.author;
     let address = address.map(|address| format!(" at {address}")).unwrap_or_default();
     let via =
         via.as_deref().map(|proxy| format!(" via {}", if proxy.is_empty() { "a proxy" } else { proxy }));
     let author = format!("{}{address}{}", who(name), via.unwrap_or_default());
-    [time(entry.time), author, entry.act.name().into(), what(&entry.act)]
+    [time(entry.time), author, entry.act.name().into(), what(&entry.act, names)]
 }
 
 fn who(name: &str) -> &str {
@@ -128,10 +139,10 @@ fn time(time: TimeOfDay) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + time.since_1970()).to_string()
 }
 
-fn what(act: &Act) -> String {
+fn what(act: &Act, names: &TableNames) -> String {
     use humantime::format_duration;
     match act {
-        Act::Erase(keys) | Act::Erased(keys, _) => ScanKey::show_range(keys),
+        Act::Erase(keys) | Act::Erased(keys, _) => names.show(keys),
         Act::Set(Setting::RepairAfter(span)) => format!("repair-after {}", format_duration(*span)),
         Act::Set(Setting::Retention(None)) => "retention off".into(),
         Act::Set(Setting::Retention(Some(retention))) => {
@@ -163,23 +174,23 @@ fn what(act: &Act) -> String {
         Act::AcceptLoss(groups) => {
             format!("group{} {}", if groups.len() == 1 { "" } else { "s" }, list(groups))
         }
-        Act::GiveUp(group, keys) => format!("{} in group {group}", ScanKey::show_range(keys)),
+        Act::GiveUp(group, keys) => format!("{} in group {group}", names.show(keys)),
         Act::Discard(machine, group) => format!("group {group} on {machine}"),
         Act::Fork { from, to } => format!("from cluster {from} to {to}"),
         Act::Hold(chore, span) => format!("{} {}", chore.name(), format_duration(*span)),
         Act::Upgrade(format) => format!("to format {format}"),
         Act::Announced(Announcement::Restore { backup, keys } | Announcement::Restored { backup, keys }) => {
-            format!("{} from the {backup}", ScanKey::show_range(keys))
+            format!("{} from the {backup}", names.show(keys))
         }
-        Act::Announced(Announcement::Purge { count: 1, keys }) => ScanKey::show_range(keys),
+        Act::Announced(Announcement::Purge { count: 1, keys }) => names.show(keys),
         Act::Announced(Announcement::Purge { count, keys }) => {
-            format!("{count} keys within {}", ScanKey::show_range(keys))
+            format!("{count} keys within {}", names.show(keys))
         }
         Act::Announced(Announcement::IssueCertificate { name, role }) => format!("{name} ({role})"),
         Act::Announced(Announcement::RotateAuthority) => "a new key".into(),
         Act::Announced(Announcement::RetireAuthority) => "the older keys".into(),
         Act::Summary { since, keys, .. } => {
-            let within = keys.as_ref().map(|keys| format!(", within {}", ScanKey::show_range(keys)));
+            let within = keys.as_ref().map(|keys| format!(", within {}", names.show(keys)));
             format!("a summary of all since {}{}", time(*since), within.unwrap_or_default())
         }
     }

@@ -43,7 +43,12 @@ impl Client {
     /// Counts a part at a time, for a caller that shows progress or may have to carry on elsewhere.
     pub fn counter(&self, selection: Selection, grouping: Grouping) -> Counter {
         let read = move |keys: &Fences| Op::Summary(Box::new(Summary::of(keys, Wanted::Counts(grouping))));
-        Counter { pieces: SideBySide::new(self, selection, PIECE_BYTES, read), grouping }
+        let verdict = if grouping == Grouping::Total {
+            Ok(())
+        } else {
+            self.require_timed_keys("a count by depot or hour")
+        };
+        Counter { pieces: SideBySide::new(self, selection, PIECE_BYTES, read).unless(verdict), grouping }
     }
 }
 

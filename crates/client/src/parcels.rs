@@ -18,6 +18,20 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Lookups that are under way together share the wait for every group.
 const PARCELS_AT_ONCE: usize = 1024;
 
+/// How much of the cluster a lookup's client can ask.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asked {
+    Cluster,
+    OneMachine,
+}
+
+impl Asked {
+    /// Whether the error is more use to the caller than an answer with a gap.
+    fn passes_on(self, error: &Error) -> bool {
+        self == Asked::OneMachine && error.may_be_cut_off()
+    }
+}
+
 impl Client {
     /// Returns the parcel's scans at all depots, oldest first. Each is read from its own leaf, so none is there that has gone.
     ///
@@ -40,7 +54,7 @@ impl Client {
         let (mut scans, mut gap) = (RowsBuilder::default(), None::<Gap>);
         let mut staleness = (!max_staleness.is_zero()).then_some(Duration::ZERO);
         loop {
-            let page = self.await_whereabouts(&request, Seen::default(), deadline).await?;
+            let page = self.await_whereabouts(&request, Seen::default(), deadline, Asked::Cluster).await?;
             if page.terms != 0 {
                 self.known_terms.store(page.terms, Ordering::Release);
             }
@@ -74,19 +88,20 @@ impl Client {
         stream::iter(first).then(find).chain(stream::iter(parcels).map(find).buffered(PARCELS_AT_ONCE))
     }
 
-    /// Does the same for one page, and presents these receipts as [`Client::pass_on`] does.
+    /// Does the same for one page, and presents these receipts as [`Client::pass_on`] does. It is for a gateway, so the refusal of a
+    /// machine that may be cut off stays an error, and sends the gateway's caller elsewhere.
     pub async fn where_page(&self, request: &Where, seen: Seen) -> Result<Whereabouts, Error> {
-        self.await_whereabouts(request, seen, Instant::now() + self.timeout()).await
+        self.await_whereabouts(request, seen, Instant::now() + self.timeout(), Asked::OneMachine).await
     }
 
     /// Does the same, but does not wait for a gap to close.
     pub async fn where_page_at_once(&self, request: &Where, seen: Seen) -> Result<Whereabouts, Error> {
-        self.await_whereabouts(request, seen, Instant::now()).await
+        self.await_whereabouts(request, seen, Instant::now(), Asked::OneMachine).await
     }
 
     /// Returns why the index is not yet as its setting says, and current if that is on.
     pub async fn parcel_index_gap(&self) -> Result<Option<Gap>, Error> {
-        Ok(self.ask_where(Where::default(), Seen::default()).await?.gap)
+        Ok(self.ask_where(Where::default(), Seen::default(), Asked::Cluster).await?.gap)
     }
 
     async fn await_whereabouts(
@@ -94,15 +109,17 @@ impl Client {
         request: &Where,
         seen: Seen,
         deadline: Instant,
+        asked: Asked,
     ) -> Result<Whereabouts, Error> {
         if request.parcel.is_empty() {
             return Err(Error::Invalid { reason: "the parcel is empty".into() });
         }
-        let (mut page, mut pause) = (self.ask_where(request.clone(), seen.clone()).await?, FIRST_PAUSE);
+        let (mut page, mut pause) =
+            (self.ask_where(request.clone(), seen.clone(), asked).await?, FIRST_PAUSE);
         while page.gap.is_some() {
             let again = async {
                 sleep(pause).await;
-                self.ask_where(request.clone(), seen.clone()).await
+                self.ask_where(request.clone(), seen.clone(), asked).await
             };
             match timeout_at(deadline, again).await {
                 Ok(Ok(newer)) if newer.gap.is_none() || newer.scans.len() >= page.scans.len() => page = newer,
@@ -110,6 +127,7 @@ impl Client {
                     error @ (Error::Invalid { .. }
                     | Error::Refused { kind: Some(FailureKind::RolledBack), .. }),
                 )) => return Err(error),
+                Ok(Err(error)) if asked.passes_on(&error) && page.scans.is_empty() => return Err(error),
                 Ok(_) => {}
                 Err(_) => break,
             }
@@ -118,9 +136,10 @@ impl Client {
         Ok(page)
     }
 
-    async fn ask_where(&self, request: Where, seen: Seen) -> Result<Whereabouts, Error> {
+    async fn ask_where(&self, request: Where, seen: Seen, asked: Asked) -> Result<Whereabouts, Error> {
         match self.call_presenting(Op::Where(Box::new(request)), seen).await.map(|answer| answer.outcome) {
             Ok(Outcome::Whereabouts(page)) => Ok(*page),
+            Err(error) if asked.passes_on(&error) => Err(error),
             // No machine that the router has asked can reach them.
             Err(Error::Refused { reason, .. }) if reason.reason == Reason::EntriesUnread => Ok(Whereabouts {
                 gap: Some(Gap { reason: reason.into(), ..Gap::default() }),

@@ -71,6 +71,25 @@ impl Selection {
     }
 }
 
+impl Client {
+    /// Refuses a selection by depot or time in a table whose keys have neither. Its ranges would miss the records that were meant.
+    pub fn check_selection(&self, selection: &Selection) -> Result<(), Error> {
+        match selection.depots.is_some() || selection.is_timed() {
+            true => self.require_timed_keys("a selection by depot or time"),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn require_timed_keys(&self, what: &str) -> Result<(), Error> {
+        self.current_table().filter(|table| !table.kind().is_timed).map_or(Ok(()), |table| {
+            let name = table.name();
+            Err(Error::invalid(format!(
+                "{what} needs timed keys, and those of the table `{name}` are bytes. Give a range of keys"
+            )))
+        })
+    }
+}
+
 /// Some keys of a selection, which one task reads.
 pub(crate) struct Piece {
     pub client: Client,
@@ -113,7 +132,7 @@ impl<T: Send + 'static> SideBySide<T> {
         read: impl Fn(&Fences) -> Op + Send + Sync + 'static,
     ) -> SideBySide<T> {
         let (ranges, (seen, uncut, pieces, tasks, failure)) = (selection.ranges().into(), Default::default());
-        SideBySide {
+        let pieces = SideBySide {
             client: client.clone(),
             selection,
             seen,
@@ -127,7 +146,17 @@ impl<T: Send + 'static> SideBySide<T> {
             pieces,
             tasks,
             failure,
+        };
+        let verdict = client.check_selection(&pieces.selection);
+        pieces.unless(verdict)
+    }
+
+    /// Has it read nothing and fail at its first key, if the `verdict` is a refusal.
+    pub fn unless(mut self, verdict: Result<(), Error>) -> SideBySide<T> {
+        if let Err(refusal) = verdict {
+            (self.failure, self.ranges) = (Some(refusal), [self.selection.keys.clone()].into());
         }
+        self
     }
 
     /// Returns the next piece with the result of `read` for it, and keeps up to `width` under way.

@@ -52,6 +52,8 @@ impl History {
             let keys = self.key_ids().map(|id| self.key(id)).filter(|key| key.ends_with(&request.parcel));
             let is_absent = |key: &&[u8]| {
                 key.get(12..).is_some_and(|parcel| !parcel.is_empty() && parcel == request.parcel)
+                    // The keys of other tables begin so, and are no scans.
+                    && !key.starts_with(&[0xff; 8])
                     && page.scans.iter().all(|(found, _)| found != *key)
                     && !self.may_expire(key)
             };

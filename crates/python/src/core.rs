@@ -334,7 +334,9 @@ impl Core {
         follow: bool,
         from_now: bool,
     ) -> PyResult<Source> {
-        let ranges = match selected.into_selection()? {
+        let (selection, on) = (selected.into_selection()?, self.running()?);
+        selection.iter().try_for_each(|selection| on.client.check_selection(selection)).map_err(raise)?;
+        let ranges = match selection {
             Some(Selection { keys, depots: None, .. }) => vec![keys],
             selection => selection.map(|selection| selection.ranges()).unwrap_or_default(),
         };

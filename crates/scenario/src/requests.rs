@@ -53,8 +53,9 @@ impl Stage {
                     let write = Conditional::new(key, (verb == "put").then_some(value), condition);
                     Op::Write { id: None, write: Write::Conditional(write) }
                 }
-                "atomic" => {
-                    steps.push(Step { condition, ..Step::put(key, value) });
+                "atomic" | "atomic-delete" => {
+                    let step = if verb == "atomic" { Step::put(key, value) } else { Step::delete(key) };
+                    steps.push(Step { condition, ..step });
                     if steps.len() < keys.len() {
                         continue;
                     }

@@ -124,7 +124,7 @@ impl Stage {
     pub fn perform(&mut self, text: &str) -> Result<Option<String>> {
         let (mut line, mut seen) = (Line::new(text), None);
         match line.word()? {
-            verb @ ("put" | "get" | "lookup" | "delete" | "atomic") => {
+            verb @ ("put" | "get" | "lookup" | "delete" | "atomic" | "atomic-delete") => {
                 seen = self.request(verb, &mut line, true)?
             }
             "begin" => seen = self.request(line.word()?, &mut line, false)?,
@@ -135,6 +135,7 @@ impl Stage {
             "place-hold" => self.place_hold()?,
             "table" => self.change_table(&mut line)?,
             "scan-table" => seen = Some(self.scan_table(&mut line)?),
+            "count-stored" => seen = Some(self.count_stored(&mut line)?),
             "scan-stored" => seen = Some(self.scan_stored(&mut line)?),
             "retention" => self.set_retention()?,
             "index" => self.switch_index(line.word()?)?,

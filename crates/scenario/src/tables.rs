@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminRequest, Setting};
+use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::TableChange;
 use rightlink_tree::Fences;
-use rightlink_wire::{DEFAULT_TABLE, Op, Outcome, Scan, Scope, Seen, TableId};
+use rightlink_wire::{DEFAULT_TABLE, FailureKind, Op, Outcome, Scan, Scope, Seen, TableId};
 
 use crate::cast::Who;
 use crate::keys::parse_table;
@@ -34,7 +35,23 @@ impl Stage {
         if let TableChange::Drop(id) = change {
             self.world.allow_purge(id);
         }
-        self.require(&AdminRequest::Set(Setting::Table(name.into(), change)))
+        // The command waits likewise.
+        let deadline = self.world.now() + TIMEOUT;
+        while self.world.roster().pending_drop_of(name).is_some() && self.world.now() < deadline {
+            self.step()?;
+        }
+        let request = AdminRequest::Set(Setting::Table(name.into(), change));
+        let client = self.cast.client(Who::parse(line), &mut self.world)?;
+        let ticket = self.world.submit(client, Op::from(&request), TIMEOUT);
+        match (self.wait(ticket)?.result, line.expectation()) {
+            (Ok(_), None) => Ok(()),
+            (Err(Error::Refused(Cause::Failed(failure))), Some("invalid"))
+                if failure.kind == FailureKind::Invalid =>
+            {
+                Ok(())
+            }
+            (result, _) => Err(Flop::Unmet(format!("{request:?} gave {result:?}"))),
+        }
     }
 
     /// `scan-table NAME back=true => N rows`. The range has no upper bound.
@@ -49,6 +66,16 @@ impl Stage {
     /// `scan-stored b2 => N rows`. It finds what is left of a table that has been dropped, as a backup would.
     pub fn scan_stored(&mut self, line: &mut Line<'_>) -> Result<String> {
         self.count_rows(Scan::of(&parse_table(line.word()?)?.keys()), Scope::Tree, line)
+    }
+
+    /// `count-stored => N`. It counts the entries of the parcel index too, as `rightlink check` does.
+    pub fn count_stored(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let seen = self.world.settle()?.records.to_string();
+        if line.expectation() == Some(&seen) {
+            Ok(seen)
+        } else {
+            Err(Flop::Unmet(format!("{seen} are stored")))
+        }
     }
 
     fn count_rows(&mut self, mut scan: Scan, scope: Scope, line: &mut Line<'_>) -> Result<String> {

@@ -96,6 +96,8 @@ mod hunt {
             Bug::IndexForgetsAtElection | Bug::LookupIgnoresBacklog => "index-across-moves",
             Bug::LookupJoinsBegunRound | Bug::ProofForgetsBacklog => "index-lookups-share-rounds",
             Bug::WatermarkIgnoresSilence | Bug::LagIgnoresDebts => "index-stale-lookup-says-how-far",
+            Bug::TableKeysAreIndexed => "index-leaves-tables-alone",
+            Bug::NameIsFreeAtOnce => "tables-keep-their-names-until-every-group-knows",
             Bug::PartPaysWholeDebt => "index-build-outlasts-its-leaders",
             Bug::FeedIgnoresSteps => "feed-stops-halfway",
             Bug::ExpiryIgnoresHolds | Bug::IdleGroupStopsHolds => "hold-delays-expiry",

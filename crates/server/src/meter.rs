@@ -149,7 +149,7 @@ impl Meter {
             self.timed.insert(hash, Timed { kind, arrived: now, zeros: self.zeros });
         }
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let place = Place::of(point, TimeOfDay(since_1970.as_micros() as u64));
+        let place = Place::of_request(point, TimeOfDay(since_1970.as_micros() as u64));
         let mut totals = self.readings.lock();
         totals.forget_old(now);
         totals.recent.push_back((now, place, 1 << self.zeros));

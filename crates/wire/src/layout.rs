@@ -41,21 +41,33 @@ pub const TABLES_START: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff
 /// An entry has no more of its parcel than this, so its ninth byte is no greater.
 pub const MAX_INDEXED_PARCEL_BYTES: usize = 64;
 
-/// What a record's key is taken for.
+/// What a key of the tree is taken for. The first three kinds are those of the default table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyKind<'a> {
     /// It has no room for a parcel, whatever its bytes are.
     Short,
     /// It is long enough for a scan's, but [is text](is_text).
     Text,
-    /// Any other key is a scan's, however it is dated.
+    /// Any other key of the default table is a scan's, however it is dated.
     Scan { depot: u32, micros: u64, parcel: &'a [u8] },
+    /// It is the key that the users of another table call `own`.
+    Table { id: TableId, own: &'a [u8] },
+    /// It lies in the parcel index's range.
+    IndexEntry,
+    /// It is reserved, and nothing has been given its range.
+    Unassigned,
 }
 
-impl KeyKind<'_> {
+impl<'a> KeyKind<'a> {
     #[inline]
-    pub fn of(key: &[u8]) -> KeyKind<'_> {
-        if key.len() <= PREFIX_BYTES {
+    pub fn of(key: &'a [u8]) -> KeyKind<'a> {
+        if is_reserved(key) {
+            match split_table(key) {
+                (Some(id), own) => KeyKind::Table { id, own },
+                (None, _) if is_index_key(key) => KeyKind::IndexEntry,
+                (None, _) => KeyKind::Unassigned,
+            }
+        } else if key.len() <= PREFIX_BYTES {
             KeyKind::Short
         } else if is_text(key) {
             KeyKind::Text
@@ -64,24 +76,38 @@ impl KeyKind<'_> {
             KeyKind::Scan { depot, micros, parcel: &key[PREFIX_BYTES..] }
         }
     }
+
+    /// Returns the depot, the time and the parcel of a scan in the default table.
+    #[inline]
+    pub fn scan(self) -> Option<(u32, u64, &'a [u8])> {
+        match self {
+            KeyKind::Scan { depot, micros, parcel } => Some((depot, micros, parcel)),
+            KeyKind::Short
+            | KeyKind::Text
+            | KeyKind::Table { .. }
+            | KeyKind::IndexEntry
+            | KeyKind::Unassigned => None,
+        }
+    }
+
+    /// Does the same, and also returns the series, the time and the id of a timed table's key.
+    #[inline]
+    pub fn timed(self) -> Option<(u32, u64, &'a [u8])> {
+        match self {
+            KeyKind::Table { id, own } if id.kind().is_timed => KeyKind::of(own).scan(),
+            kind => kind.scan(),
+        }
+    }
 }
 
-/// Returns what follows the depot and the time, if this is a scan's key.
+/// Returns what follows the depot and the time, if this is a scan's key. No key of another table is one.
 pub fn parcel_of(key: &[u8]) -> Option<&[u8]> {
-    match KeyKind::of(key) {
-        KeyKind::Scan { parcel, .. } => Some(parcel),
-        KeyKind::Short | KeyKind::Text => None,
-    }
+    KeyKind::of(key).scan().map(|(.., parcel)| parcel)
 }
 
 /// Returns the depot, the time and the parcel of a scan whose time can be written as a date.
 pub fn scan_fields(key: &[u8]) -> Option<(u32, u64, &[u8])> {
-    match KeyKind::of(key) {
-        KeyKind::Scan { depot, micros, parcel } => {
-            (micros < END_OF_SCAN_TIMES).then_some((depot, micros, parcel))
-        }
-        KeyKind::Short | KeyKind::Text => None,
-    }
+    KeyKind::of(key).scan().filter(|&(_, micros, _)| micros < END_OF_SCAN_TIMES)
 }
 
 /// Whether the key has text where a scan's has its depot and time: UTF-8, with no control character in the first five bytes.
@@ -208,6 +234,20 @@ mod tests {
             assert_eq!(KeyKind::of(&key), scan(depot, micros));
             assert_eq!(scan_fields(&key).is_some(), micros == 0);
         }
+    }
+
+    #[test]
+    fn a_key_of_a_table_or_of_the_index_is_no_scan() {
+        let scan = scan_key(17, 5, b"1Z9");
+        for is_timed in [false, true] {
+            let id = TableId::new(TableKind { is_timed, is_atomic: false }, 1);
+            let key = id.key(&scan);
+            assert_eq!(KeyKind::of(&key), KeyKind::Table { id, own: &scan });
+            assert_eq!(parcel_of(&key), None);
+            assert_eq!(KeyKind::of(&key).timed(), is_timed.then_some((17, 5, &b"1Z9"[..])));
+        }
+        assert_eq!(KeyKind::of(&[INDEX_START, &[3], &scan].concat()), KeyKind::IndexEntry);
+        assert_eq!(KeyKind::of(&[0xff; 20]), KeyKind::Unassigned);
     }
 
     proptest! {

@@ -17,17 +17,21 @@ pub async fn run(target: &Target, Args { json }: Args) -> Result {
     let fleet = target.fleet()?;
     let roster = fleet.newest_roster().await?;
     let machines = roster.machines.values().map(|entry| entry.address.clone()).collect();
-    let Trail { entries, mut unread, .. } = Trail::read(&fleet, machines, u32::MAX).await;
+    let trail = Trail::read(&fleet, machines, u32::MAX).await;
+    let (names, Trail { entries, mut unread, .. }) = (trail.table_names(roster.tables()), trail);
     let is_partial = unread.len() == roster.machines.len();
     if is_partial && entries.is_empty() {
         return Err(unread.swap_remove(0).1.into());
     }
     if json {
-        output::text(&entries.iter().map(|entry| format!("{}\n", to_json(entry))).collect::<String>())?;
+        output::text(
+            &entries.iter().map(|entry| format!("{}\n", to_json(entry, &names))).collect::<String>(),
+        )?;
     } else if entries.is_empty() {
         note("No act has been recorded.");
     } else {
-        let rows = entries.iter().map(|entry| to_cells(entry).map(|cell| one_line(&cell).into_owned()));
+        let rows =
+            entries.iter().map(|entry| to_cells(entry, &names).map(|cell| one_line(&cell).into_owned()));
         let heading = ["TIME", "WHO", "ACTION", "WHAT"].map(String::from);
         output::line(output::table(&Vec::from_iter([heading].into_iter().chain(rows))))?;
     }

@@ -227,7 +227,7 @@ async fn unaware_of(name: &str, roster: &Roster, fleet: &Fleet) -> (Vec<Address>
     let removed = roster.removed_without_farewell().filter(|(_, address)| split_shard(address).1 == 0);
     let removed = Vec::from_iter(BTreeSet::from_iter(removed.map(|(_, address)| address.clone())));
     let setting = Setting::Revoke(name.into());
-    let ask = |nodes| set::until_heard(fleet, nodes, &setting, Duration::ZERO);
+    let ask = |nodes| set::until_heard(fleet, nodes, &setting, roster, Duration::ZERO);
     tokio::join!(ask(&listed), ask(&removed))
 }
 

@@ -296,3 +296,32 @@ async fn the_benchmark_runs_in_a_table_whose_records_status_does_not_take_for_en
     import(&cluster, "default", &String::from_iter((0..3000).map(|parcel| format!("9,6,P{parcel},belt\n"))));
     until("status counts the records of both tables", || cluster.status()["records"] == records + 3001).await;
 }
+
+/// Bug 705.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_of_bytes_refuses_a_selection_by_depot_or_time() {
+    use rightlink_client::{Error, Grouping, Selection};
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create loads --key bytes").succeeds();
+    cluster.run("put --table loads 17/truck-7 loaded").succeeds();
+    let loads = cluster.client().await.table("loads").await.unwrap();
+    let all = Selection::default;
+    for selection in [Selection { depots: "17".parse().ok(), ..all() }, Selection { since: Some(5), ..all() }]
+    {
+        assert!(matches!(loads.count(selection.clone()).await, Err(Error::Invalid { .. })));
+        assert!(loads.export(selection).next_page().await.is_err());
+    }
+    assert!(matches!(loads.count_by(all(), Grouping::Depot).await, Err(Error::Invalid { .. })));
+    assert_eq!(loads.count(all()).await.unwrap(), 1);
+}
+
+/// Bug 715.
+#[test]
+fn the_audit_trail_names_the_table_of_a_range_delete_after_it_has_been_dropped() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create temps --key timed").succeeds();
+    cluster.run("delete --table temps --from 17 --to 18 --yes").succeeds();
+    cluster.run("table drop temps --yes").succeeds();
+    let trail = cluster.run("audit").succeeds();
+    assert!(trail.contains("17..18 of the table `temps`"), "{trail}");
+}

@@ -65,18 +65,12 @@ impl Traffic {
 /// Returns the depots that have had the most requests in the last second, each with that number, the busiest first.
 pub fn busiest_depots<'a>(traffic: impl IntoIterator<Item = &'a Traffic>, most: usize) -> Vec<(u32, u64)> {
     let mut sums = BTreeMap::<u32, u64>::new();
-    // Keys that are no scans have a place too, as if their first bytes were a depot's.
-    let places = traffic.into_iter().flat_map(|it| &it.heat).filter(|(place, _)| is_depot(place.depot));
+    let places = traffic.into_iter().flat_map(|it| &it.heat).filter(|(place, _)| place.is_of_depot());
     places.for_each(|(place, requests)| *sums.entry(place.depot).or_default() += requests);
     let mut depots = Vec::from_iter(sums);
     depots.sort_by_key(|&(_, requests)| Reverse(requests));
     depots.truncate(most);
     depots
-}
-
-/// Whether keys that begin with these four bytes are scans whatever follows, and not text or a table's.
-fn is_depot(number: u32) -> bool {
-    number != u32::MAX && rightlink_wire::start_of_text(number).is_none()
 }
 
 impl Kind {
@@ -114,12 +108,28 @@ impl Latencies {
 }
 
 impl Place {
+    /// Stands for the keys of no depot.
+    const ELSEWHERE: Place = Place { depot: u32::MAX, age: 0 };
+
+    /// Whether the keys here are scans, and not text or a table's.
+    pub fn is_of_depot(self) -> bool {
+        self.depot != u32::MAX && rightlink_wire::start_of_text(self.depot).is_none()
+    }
+
+    /// Returns where a request for this point counts. One for text, or for a range with no start, is for no depot.
+    pub fn of_request(point: Point<'_>, now: TimeOfDay) -> Place {
+        match point {
+            Point::At(key) | Point::Below(key) if rightlink_wire::is_text(key) => Place::ELSEWHERE,
+            point => Place::of(point, now),
+        }
+    }
+
     pub fn of(point: Point<'_>, now: TimeOfDay) -> Place {
         match point {
             // "The latest of depot 17" lies just below the bound 18.
             Point::Below(key) if key.len() <= DEPOT_BYTES => Place { depot: depot_below(key), age: 0 },
             Point::At(key) | Point::Below(key) => Place::of_key(key, now),
-            Point::End => Place { depot: u32::MAX, age: 0 },
+            Point::End => Place::ELSEWHERE,
         }
     }
 
@@ -129,4 +139,13 @@ impl Place {
         let seconds = now.0.saturating_sub(micros) / 1_000_000;
         Place { depot, age: AGE_BOUNDS_SECONDS.partition_point(|&bound| bound <= seconds) as u8 }
     }
+}
+
+/// Bug 715.
+#[test]
+fn only_requests_for_scans_count_for_a_depot() {
+    let table = rightlink_wire::TableId::new(Default::default(), 1).key(b"a");
+    let keys: [&[u8]; 4] = [b"", b"txt", &table, &rightlink_wire::scan_key(17, 5, b"1Z9")];
+    let heat = keys.map(|key| (Place::of_request(Point::At(key), TimeOfDay(9)), 1)).into();
+    assert_eq!(busiest_depots([&Traffic { heat, ..Traffic::default() }], 10), [(17, 1)]);
 }

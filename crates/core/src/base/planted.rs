@@ -106,6 +106,8 @@ mod switch {
         LookupIgnoresBacklog,
         LookupJoinsBegunRound,
         ProofForgetsBacklog,
+        TableKeysAreIndexed,
+        NameIsFreeAtOnce,
         WatermarkIgnoresSilence,
         LagIgnoresDebts,
         PartPaysWholeDebt,

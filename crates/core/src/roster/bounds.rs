@@ -52,6 +52,7 @@ impl Change {
             | Change::Abandon(_)
             | Change::Retired(..)
             | Change::Stays(_)
+            | Change::DropLogged(..)
             | Change::Measure(..)
             | Change::Keeps(..)
             | Change::Incarnations(_)

@@ -109,6 +109,8 @@ pub enum Change {
     Stays(GroupId),
     /// From a machine whose capacity, or the size of a group that it leads, is not as listed. Needs format 11.
     Measure(MachineId, Measurements),
+    /// From the group's leader: its log says that this table has been dropped. Needs format 11.
+    DropLogged(GroupId, rightlink_wire::TableId),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -216,6 +218,7 @@ impl Roster {
                 self.require(Format::V11, "a machine's capacity")?;
                 self.note_sizes(machine, measurements)
             }
+            Change::DropLogged(group, table) => self.note_drop_logged(group, table),
             Change::Stays(group) => drain::keep_group(self, group),
             Change::Told(machine) => {
                 self.untold.remove(&machine);
@@ -288,6 +291,7 @@ impl Roster {
             drain::retire_surplus(self);
             drain::remove_vacant(self);
         }
+        self.finish_drops();
         self.sum_up_capacities();
         planner::plan(self).into_iter().for_each(|planned| self.reseat(planned));
         if !is_recovering {

@@ -41,6 +41,10 @@ impl Roster {
             self.forget_laggards();
             self.ext.salvages = Default::default();
         }
+        if (Format::V10..Format::V11).contains(&before) && self.tables().last_number() > 0 {
+            // In format 10 the records of tables were given entries too.
+            self.empty_parcel_index();
+        }
         if self.electorate().is_none() {
             self.appoint_all();
         }

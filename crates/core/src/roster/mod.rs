@@ -15,6 +15,7 @@
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `tables` | which tables there are |
+//! | `drops` | when the name of a dropped table can be used again |
 //! | `holds` | for which readers expiry waits |
 //! | `electorate` | whose quorums record a recovery and allow a restart |
 //! | `loss` | how groups that have lost their majority are given up |
@@ -31,6 +32,7 @@ mod capacity;
 pub(crate) mod change;
 mod domains;
 mod drain;
+mod drops;
 #[cfg(test)]
 mod effects;
 mod encoding;
@@ -61,6 +63,8 @@ use self::capacity::Capacities;
 pub use self::capacity::{LIKE_DISKS, Measurements, Size};
 pub use self::change::{Change, Description, Draft};
 pub use self::domains::{Domain, Domains};
+use self::drops::PendingDrops;
+pub use self::drops::{DroppedTables, PendingDrop};
 use self::encoding::EncodedGroupEntry;
 pub use self::encoding::GroupEntryExt;
 use self::holds::Holds;
@@ -141,6 +145,7 @@ extension! {
         63 => holds: Holds,
         64 => max_hold: Option<Duration>,
         80 => tables: Catalogue,
+        82 => pending_drops: PendingDrops,
         110 => capacities: Option<Capacities>,
     }
 }

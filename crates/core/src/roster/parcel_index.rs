@@ -61,6 +61,13 @@ impl Roster {
         }
     }
 
+    /// Begins another build without the entries that there are, as if the index had been turned off and on.
+    pub(super) fn empty_parcel_index(&mut self) {
+        if self.ext.parcel_index.is_on() {
+            self.ext.parcel_index.switches += 2;
+        }
+    }
+
     pub(super) fn switch_parcel_index(&mut self, on: bool) -> Result<(), String> {
         let IndexBuild { switches, .. } = self.ext.parcel_index;
         if self.ext.parcel_index.is_on() != on {

@@ -83,6 +83,20 @@ impl Catalogue {
             && !self.overlooked.iter().any(|numbers| numbers.contains(&id.number()))
     }
 
+    /// Returns the numbers of all that it [has dropped](Catalogue::has_dropped), in order.
+    pub(super) fn dropped_numbers(&self) -> Vec<Range<u32>> {
+        let listed = self.tables.keys().map(|id| id.number()..id.number() + 1);
+        let mut others = Vec::from_iter(listed.chain(self.overlooked.iter().cloned()));
+        others.push(self.last_number + 1..u32::MAX);
+        others.sort_by_key(|numbers| numbers.start);
+        let (mut dropped, mut next) = (Vec::new(), 1);
+        for numbers in others {
+            dropped.extend(Some(next..numbers.start).filter(|between| !between.is_empty()));
+            next = next.max(numbers.end);
+        }
+        dropped
+    }
+
     /// Returns the keys of all that it [has dropped](Catalogue::has_dropped).
     pub fn dropped_keys(&self) -> RangeSet {
         let mut keys = RangeSet::default();
@@ -200,7 +214,13 @@ impl Roster {
     /// Tests also call this, to found a cluster that has tables.
     pub fn change_table(&mut self, name: String, change: TableChange) -> Result<(), String> {
         self.require(Format::V10, "a table")?;
-        Ok(self.ext.tables.change(name, change)?)
+        let dropped = if let TableChange::Drop(id) = change { Some(id) } else { None };
+        if dropped.is_none() && self.pending_drop_of(&name).is_some() {
+            return Err(format!("some groups have yet to confirm the drop of the table `{name}`"));
+        }
+        self.ext.tables.change(name.clone(), change)?;
+        dropped.into_iter().for_each(|id| self.await_drop(id, name.clone()));
+        Ok(())
     }
 }
 
@@ -246,6 +266,7 @@ mod tests {
         assert!(catalogue.change("a".into(), TableChange::Drop(old)).is_err());
         for (id, is_dropped) in [(old, true), (kept, false), (lost, false), (new, false), (future, false)] {
             assert_eq!(catalogue.has_dropped(id), is_dropped);
+            assert_eq!(catalogue.dropped_numbers().iter().any(|it| it.contains(&id.number())), is_dropped);
             assert_eq!(catalogue.dropped_keys().overlapping(&id.keys()).next().is_some(), is_dropped);
         }
         assert!(old < kept && kept < lost && lost < new);

@@ -30,7 +30,7 @@ pub type Responses = BoxStream<'static, Result<ChangesResponse, Status>>;
 
 pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses, Failure> {
     let ChangesRequest { start, end, cursor, follow, depots, from_now, receipts } = request;
-    let ranges = ranges_of(Fences::new(&start, end.as_deref()), &depots)?;
+    let ranges = ranges_of(Fences::new(&start, end.as_deref()), &depots, &caller)?;
     let mut scans = Vec::from_iter(ranges.iter().map(|keys| Op::Scan(Scan::of(keys))));
     let until = if follow { Until::Dropped } else { Until::CaughtUp };
     // Besides its pieces it has lists of receipts and lineages, which only decoding it would count. With no piece it is damaged.
@@ -65,7 +65,7 @@ pub async fn begin(caller: Caller, request: ChangesRequest) -> Result<Responses,
     Ok(stream::iter([Ok(first)]).chain(rest).boxed())
 }
 
-fn ranges_of(keys: Fences, depots: &str) -> Result<Vec<Fences>, Failure> {
+fn ranges_of(keys: Fences, depots: &str, caller: &Caller) -> Result<Vec<Fences>, Failure> {
     if depots.is_empty() {
         return Ok(vec![keys]);
     }
@@ -75,7 +75,9 @@ fn ranges_of(keys: Fences, depots: &str) -> Result<Vec<Fences>, Failure> {
         )));
     }
     let depots = Some(depots.parse::<Depots>().map_err(Failure::invalid)?);
-    Ok(Selection { keys, depots, ..Selection::default() }.ranges())
+    let selection = Selection { keys, depots, ..Selection::default() };
+    caller.admit(&mut Op::Ping)?.check_selection(&selection)?;
+    Ok(selection.ranges())
 }
 
 /// Returns the number of a cursor's pieces. It refuses one that is too large, whether that is to be taken or given out.

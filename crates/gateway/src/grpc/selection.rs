@@ -80,6 +80,7 @@ async fn admit(
     let depots =
         (!depots.is_empty()).then(|| depots.parse::<Depots>()).transpose().map_err(Failure::invalid)?;
     let selection = Selection { keys: Fences::new(&start, end.as_deref()), depots, since, until };
+    caller.admit(&mut Op::Ping)?.check_selection(&selection)?;
     let ranges = selection.ranges();
     for keys in &ranges {
         caller.admit(&mut Op::Scan(Scan::of(keys)))?;

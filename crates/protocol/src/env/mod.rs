@@ -43,6 +43,8 @@ pub struct Identity {
     pub roster_lease: RosterLease,
     /// The batch with the last roster that removed a machine.
     pub removal_logged_in: LogSeq,
+    /// The batch with the last roster that changed the tables or the parcel index.
+    pub tables_logged_in: LogSeq,
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,

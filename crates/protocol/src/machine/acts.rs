@@ -1,7 +1,7 @@
 //! The requests that are served only once they are in the [audit trail](crate::cluster::audit).
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Outcome, Request};
+use rightlink_wire::{Op, Outcome, Request, Scope};
 
 use super::Machine;
 use super::operator::invalid;
@@ -9,6 +9,7 @@ use crate::admin::{AdminRequest, UpgradeRequest};
 use crate::audit::{Act, Announcement, AuditEntry, RequestKey, key_of_erasure};
 use crate::base::deadline::Deadline;
 use crate::cluster::audit::Reach;
+use crate::ops::tables::scope::confine;
 use crate::{ClientId, codec};
 
 /// Only a malformed request asks for a larger act. The longest bounds, or the most depots of a retention, take under 3 KiB.
@@ -69,13 +70,19 @@ impl Machine {
 
     /// Returns the act that a request asks for, if any. One that could never be obeyed is refused, and leaves no entry.
     fn act_of(&mut self, request: &Request) -> Result<Option<(Act, Option<RequestKey>)>, Outcome> {
-        let Request { op, validity, .. } = request;
+        let Request { op, validity, scope, .. } = request;
         let deadline = Deadline { not_after: validity.not_after, ..Deadline::NONE };
         if let (Op::Write { id, .. }, true) = (op, op.deletes_range()) {
             op.validate().map_err(invalid)?;
             self.unless_withdrawn(false)?;
             self.unless_lapsed(deadline)?;
-            let keys = op.declaration().keys.span().unwrap_or_else(Fences::all);
+            // A role is judged by the table that the request names, so only keys of that table have been allowed.
+            let mut confined = op.clone();
+            if confine(&mut confined, scope, &self.env.roster).is_some() {
+                return Ok(None);
+            }
+            let erasure = if matches!(scope, Scope::Table(_)) { &confined } else { op };
+            let keys = erasure.declaration().keys.span().unwrap_or_else(Fences::all);
             let key = id.and_then(key_of_erasure);
             return Ok((!keys.is_empty()).then_some((Act::Erase(keys), key)));
         }

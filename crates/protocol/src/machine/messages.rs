@@ -282,7 +282,11 @@ impl Machine {
             }
             Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
             Message::WhichEdition(number) => RosterSync::name_edition(from, number, &mut self.replicas, env),
-            Message::Edition(echo, edition) => env.identity.roster_lease.handle_answer(echo, edition),
+            Message::Edition(echo, edition) => {
+                env.identity.roster_lease.handle_answer(echo, edition);
+                self.roster_questions.handle_edition(from, echo, edition, env);
+            }
+            Message::Watermark(message) => self.parcels.handle_watermark(from, message, env),
             Message::Quorum(message) => Rounds::handle(from, *message, env),
             Message::CompareRosters(_) | Message::RostersCompared(_) => {}
             Message::RosterDelta(amendment) if amendment.has_forked_from(&env.roster) => {

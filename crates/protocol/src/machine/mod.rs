@@ -20,6 +20,7 @@ mod races;
 mod replicas;
 mod requests;
 mod room;
+mod roster_questions;
 mod shards;
 pub(crate) mod snapshots;
 mod summaries;
@@ -47,6 +48,7 @@ use self::parcels::ParcelLookups;
 use self::placement::Placement;
 use self::purges::Purges;
 use self::replicas::Replicas;
+use self::roster_questions::RosterQuestions;
 use self::shards::Shards;
 use self::snapshots::SnapshotRounds;
 use self::summaries::Summaries;
@@ -127,6 +129,7 @@ pub struct Machine {
     summaries: Summaries,
     inquirers: Inquirers,
     parcels: ParcelLookups,
+    roster_questions: RosterQuestions,
     purges: Purges,
     snapshot_rounds: SnapshotRounds,
     clock_inquiries: ClockInquiries,
@@ -218,6 +221,7 @@ impl Machine {
             identity: env::Identity {
                 roster_lease: Default::default(),
                 removal_logged_in: Default::default(),
+                tables_logged_in: Default::default(),
                 may_lack_edition: false,
                 roster_check,
                 majority_lease: Default::default(),
@@ -254,6 +258,7 @@ impl Machine {
             inspections: Inspections::default(),
             summaries: Summaries::default(),
             parcels: ParcelLookups::default(),
+            roster_questions: RosterQuestions::default(),
             purges: Purges::default(),
             snapshot_rounds: SnapshotRounds::default(),
             clock_inquiries: ClockInquiries::default(),
@@ -563,6 +568,9 @@ impl Machine {
         } else {
             self.planner = None;
         }
+        if self.replicas.get(env.roster.home()).is_some() {
+            self.parcels.tick_as_member(env);
+        }
         self.placement.take_if(|placement| placement.tick(&self.copies, env));
         LivenessReports::tick(env);
         Alarms::tick(env);
@@ -592,6 +600,7 @@ impl Machine {
         }
         self.env.identity.may_lack_edition =
             self.env.roster.copies_due() == 2 && !self.replicas.has_applied_every_edition(&self.env);
+        self.roster_questions.poll(&self.replicas, &mut self.env);
         for (owner, ask, seen) in self.parcels.poll(&mut self.env) {
             self.search_presenting(owner, ask, seen, Deadline::NONE);
         }

@@ -6,6 +6,7 @@ use rightlink_wire::{Explanation, Failure, FailureKind, Outcome, Reason, Respons
 use super::Machine;
 use super::placement::Placement;
 use super::requests::introduction;
+use super::roster_questions::{self, Matter};
 use super::tickets::Lead;
 use crate::ClientId;
 use crate::Format;
@@ -178,7 +179,11 @@ impl Machine {
         }
         self.unless_withdrawn(request.is_for_fork())?;
         Ok(match request {
-            AdminRequest::RosterFor(asker) if !Gossiper::may_send_roster(asker, &self.env) => {
+            // An operator takes this answer for the machine's confirmation of a change to the tables.
+            AdminRequest::RosterFor(asker)
+                if !Gossiper::may_send_roster(asker, &self.env)
+                    || self.env.identity.tables_logged_in > self.env.storage.log.synced() =>
+            {
                 return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
             }
             AdminRequest::Roster | AdminRequest::RosterFor(_) => {
@@ -213,7 +218,7 @@ impl Machine {
                 roster.require(Format::V10, "a table").map_err(invalid)?;
                 change(Change::Set(setting))
             }
-            AdminRequest::Tables(name) => self.tables(name)?,
+            AdminRequest::Tables(name) => self.tables(name, asker)?,
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::PlaceHold { name, place } => {
                 roster.require(Format::V10, "a hold").map_err(invalid)?;
@@ -333,20 +338,15 @@ impl Machine {
         Ok(Sequel::Inspecting)
     }
 
-    /// A machine that is cut off may have missed a new table, so it does not say that there is none.
-    fn tables(&self, name: Option<String>) -> Result<Sequel, Outcome> {
-        let all = self.env.roster.tables().iter();
-        let tables =
-            Vec::from_iter(all.filter(|it| name.as_ref().is_none_or(|name| it.name == *name)).cloned());
+    /// A machine that is cut off may have missed a new table, or a drop.
+    fn tables(&mut self, name: Option<String>, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {
         match name {
-            Some(_) if !tables.is_empty() => Ok(Sequel::Reply(AdminReply::Tables(tables))),
-            _ if self.replicas.has_no_majority(&self.env) => {
-                let failure =
-                    Failure::new(FailureKind::Unavailable, "this machine is cut off from its groups");
-                Err(Outcome::Failed(Failure { may_be_cut_off: true, ..failure }))
+            Some(name) => {
+                self.roster_questions.take(Matter::Table(name), asker, &self.replicas, &mut self.env);
+                Ok(Sequel::Inspecting)
             }
-            Some(name) => Err(invalid(crate::roster::no_such_table(&name))),
-            None => Ok(Sequel::Reply(AdminReply::Tables(tables))),
+            None if self.replicas.has_no_majority(&self.env) => Err(roster_questions::cut_off()),
+            None => Ok(Sequel::Reply(AdminReply::Tables(self.env.roster.tables().iter().cloned().collect()))),
         }
     }
 

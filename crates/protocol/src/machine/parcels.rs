@@ -3,12 +3,13 @@
 //! The index lacks the latest scans, so a [`Lookup`] must first know which. It has that from one of three places:
 //!
 //! - a [round](rounds) that began after it arrived, in which every group says what it has yet to index;
-//! - the *watermark*, which is a time up to which earlier rounds have found the index complete, if its client accepts that;
+//! - the [watermark], which is a time up to which earlier rounds have found the index complete, if its client accepts that;
 //! - the *proof* that came with the page before.
 
 mod lookup;
 mod round;
 mod rounds;
+mod watermark;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,7 +20,7 @@ use self::lookup::{Lookup, OF_ENTRIES};
 use self::rounds::{Guest, Rounds};
 use crate::base::identity::history::Prefix;
 use crate::env::{Context, Env, Network};
-use crate::message::index::IndexAsk;
+use crate::message::index::{IndexAsk, WatermarkMessage};
 use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Reaches;
 use crate::replica::identity::receipts::report_rollback;
@@ -56,13 +57,13 @@ impl ParcelLookups {
         deadline: Time,
         env: &mut Env,
     ) {
-        if let Some(refusal) = self.refusal(party, &request, &seen, env) {
+        if let Some(refusal) = self.refusal(party, &seen, env) {
             return env.reply(asker.0, asker.1, refusal);
         }
         let mut lookup = Box::new(Lookup::new(asker, party, request, seen, deadline, env));
         if lookup.take_proof() {
             self.ready.push_back(lookup);
-        } else if lookup.take_watermark(self.rounds.watermark(lookup.build), env) {
+        } else if lookup.take_watermark(&self.rounds.watermark, env) {
             self.rounds.want_refresh(env);
             self.ready.push_back(lookup);
         } else if let Err(refusal) = self.rounds.join(lookup, env) {
@@ -70,12 +71,7 @@ impl ParcelLookups {
         }
     }
 
-    fn refusal(&self, party: PartyId, request: &Where, seen: &Seen, env: &mut Env) -> Option<Outcome> {
-        if !env.roster.parcel_index().is_on() && !request.parcel.is_empty() {
-            let reason =
-                "the parcel index is off. An operator can turn it on with `rightlink set parcel-index on`";
-            return Some(Outcome::failed(FailureKind::Invalid, reason));
-        }
+    fn refusal(&self, party: PartyId, seen: &Seen, env: &mut Env) -> Option<Outcome> {
         if self.rounds.lookups() + self.ready.len() >= MAX_LOOKUPS {
             return Some(busy());
         }
@@ -103,6 +99,15 @@ impl ParcelLookups {
     /// The machine that leads the roster's group must call this.
     pub fn tick_as_host(&mut self, env: &Context) {
         self.rounds.keep_watermark(env);
+    }
+
+    /// Every member of the roster's group must call this, since it may be the next host.
+    pub fn tick_as_member(&mut self, env: &mut Network) {
+        self.rounds.watermark.ask_members(env);
+    }
+
+    pub fn handle_watermark(&mut self, from: MachineId, message: WatermarkMessage, env: &mut Network) {
+        self.rounds.watermark.handle(from, message, env);
     }
 
     /// Begins what is due, and returns the searches that the machine must make.
@@ -134,22 +139,26 @@ impl ParcelLookups {
         self.rounds.handle_outcome(search, outcome, receipt, &mut self.ready, env);
     }
 
-    /// Ends a lookup that has no scan to give, because this search could not reach its entries. Returns whom to give the
-    /// failure. Its client then asks other machines, as it does for any request.
+    /// Ends a lookup that has no scan to give, because this search could not reach its entries, or this machine
+    /// `is_cut_off`. Returns whom to give the failure. Its client then asks other machines, as it does for any request.
     pub fn end_if_fruitless(
         &mut self,
-        id: LookupId,
-        search: u16,
+        (id, search): (LookupId, u16),
         outcome: &mut Outcome,
+        is_cut_off: bool,
         env: &mut Network,
     ) -> Option<(ClientId, u64)> {
         let Outcome::Failed(failure) = outcome else { return None };
-        if search != OF_ENTRIES
-            || failure.kind != FailureKind::Unavailable
-            || self.reading.get(&id)?.has_candidates()
-        {
+        let lookup = self.reading.get(&id)?;
+        let is_fruitless = match failure.kind {
+            FailureKind::Unavailable | FailureKind::Busy if is_cut_off => !lookup.has_found_any(),
+            FailureKind::Unavailable => search == OF_ENTRIES && !lookup.has_candidates(),
+            _ => false,
+        };
+        if !is_fruitless {
             return None;
         }
+        failure.kind = FailureKind::Unavailable;
         failure.message = format!("{}: {}", words::ENTRIES_UNREAD, failure.message);
         (failure.reason, failure.range) = (Reason::EntriesUnread, None);
         env.wake_at(env.now);

@@ -9,6 +9,7 @@ use rightlink_wire::{
 
 use super::Machine;
 use super::identity::rivals::refusal_while_aside;
+use super::roster_questions::{self, Matter};
 use crate::base::deadline::Deadline;
 use crate::base::overload::value_budget::Claim;
 use crate::env::{Context, Network};
@@ -84,6 +85,16 @@ impl Machine {
             Err(refusal) => return self.env.reply(client, id, refusal),
         };
 
+        if matches!(op, Op::Where(request) if !request.parcel.is_empty())
+            && !self.env.roster.parcel_index().is_on()
+        {
+            return self.roster_questions.take(
+                Matter::ParcelIndex,
+                (client, id),
+                &self.replicas,
+                &mut self.env,
+            );
+        }
         if let Op::Where(_) = op
             && let Op::Where(request) = replace(op, Op::Ping)
         {
@@ -146,6 +157,10 @@ impl Machine {
 
     #[cold]
     fn refuse_before_format(&mut self, client: ClientId, id: u64, op: &Op) {
+        // It may have missed the end of the upgrade.
+        if self.replicas.has_no_majority(&self.env) {
+            return self.env.reply(client, id, roster_questions::cut_off());
+        }
         let Declaration { name, format, .. } = op.declaration();
         let format = Format::numbered(format).expect("this release knows the formats of its operations");
         let problem = self.env.roster.require(format, name).expect_err("the cluster's format is older");
@@ -216,7 +231,14 @@ impl Machine {
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search, _) => {
-                    match self.parcels.end_if_fruitless(id, search, &mut finished.outcome, &mut self.env) {
+                    let is_cut_off = matches!(finished.outcome, Outcome::Failed(_))
+                        && self.replicas.may_be_cut_off(&self.env);
+                    match self.parcels.end_if_fruitless(
+                        (id, search),
+                        &mut finished.outcome,
+                        is_cut_off,
+                        &mut self.env,
+                    ) {
                         Some((client, id)) => {
                             let response = self.response_after_search(id, finished);
                             self.env.replies.push((client, response));

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::query::Ask;
+use crate::Start;
 use crate::roster::IndexBuild;
 use crate::state::entries::Entries;
 
@@ -45,6 +46,14 @@ pub struct RoundAsk {
     pub parcels: Parcels,
     /// The asker needs no receipts if the findings have these terms.
     pub known_terms: u64,
+}
+
+/// Between the members of the roster's group, so that the watermark outlasts its leader. It needs format 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WatermarkMessage {
+    Question(Start),
+    /// It repeats the question's number. In this build, every scan that is older than the span has its entry.
+    Answer(Start, IndexBuild, Duration),
 }
 
 /// Stands for a parcel. Another with the same hash only costs a lookup the read of a record that is not there.

@@ -155,6 +155,8 @@ pub(crate) enum Message {
         ticket: Ticket,
         ask: Ask,
     },
+    /// It needs format 11.
+    Watermark(index::WatermarkMessage),
 }
 
 impl Envelope {
@@ -198,6 +200,7 @@ impl Message {
                 | Message::Survey(_)
                 | Message::WhichEdition(_)
                 | Message::Edition(..)
+                | Message::Watermark(_)
                 | Message::Receipts(..)
                 | Message::Audit(AuditMessage::Digest(_))
         )

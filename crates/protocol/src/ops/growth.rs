@@ -1,5 +1,7 @@
 //! What each command adds to the store. A follower whose disk is full chooses its entries by that.
 
+use rightlink_wire::Step;
+
 use super::index::IndexCommand;
 use super::{Command, WriteEffect};
 
@@ -18,6 +20,11 @@ impl Command<'_> {
         match self {
             Command::Logged(write) | Command::Conditional(write) | Command::Proxied(write, ..) => {
                 match write.effect {
+                    WriteEffect::Atomic { steps, .. }
+                        if Step::all_in(steps).all(|step| step.value().is_none()) =>
+                    {
+                        Growth::Tombstones
+                    }
                     WriteEffect::Put { .. } | WriteEffect::Fill { .. } | WriteEffect::Atomic { .. } => {
                         Growth::Records
                     }
@@ -49,6 +56,7 @@ impl Command<'_> {
             | Command::ClearInPlace(..)
             | Command::Expire(_)
             | Command::Purge(_)
+            | Command::NoteDropped(_)
             | Command::Forget(..)
             | Command::Pin(_)
             | Command::EmptyLeaving(_)

@@ -128,6 +128,8 @@ pub enum Command<'a> {
     Purge(Fences),
     /// Takes the group's counter and its lineage up to those of another group. It needs format 10.
     CatchUp(Revision, rightlink_wire::Lineage),
+    /// Says which tables the group must no longer serve. Needs format 11.
+    NoteDropped(crate::roster::DroppedTables),
 }
 
 #[cfg(test)]
@@ -239,6 +241,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             Applied::Nothing
         }
         Command::Purge(keys) => tables::purge::apply(&keys, at, state),
+        Command::NoteDropped(dropped) => tables::drops::apply(dropped, &mut state.ledger),
         Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),

@@ -7,6 +7,7 @@
 use rightlink_tree::{Fences, Level, Point, Revision};
 use rightlink_wire::{WriteId, divides_partition, partition_keys};
 
+use super::index::{IndexCommand, entry};
 use super::records::digest;
 use super::{Applied, Command, Target};
 use crate::Format;
@@ -34,6 +35,8 @@ enum Subject {
     },
     /// The run, and whether it has a part of a partition that the group has whole.
     LetGo(Run, bool),
+    /// Entries of the parcel index, and whether each points to a scan's key.
+    Entries(bool),
     Other,
 }
 
@@ -68,6 +71,12 @@ impl Before {
                 let mut inside =
                     run.fences.bounds().filter(|bound| run.level == Level::LEAF && divides_partition(bound));
                 Subject::LetGo(run.clone(), inside.any(|bound| partition_keys(bound).is_some_and(is_whole)))
+            }
+            // Before format 11, a machine of an earlier release may send others.
+            Command::Index(IndexCommand::StorePacked(_, entries)) if state.ledger.format() >= Format::V11 => {
+                Subject::Entries(
+                    entries.iter().all(|entry| entry.is_empty() || entry::record_of(entry).is_some()),
+                )
             }
             _ => Subject::Other,
         };
@@ -110,6 +119,9 @@ impl Before {
                 require(!divides, "a handoff has divided a partition")?;
                 let is_leaving = state.nodes.overlapping(level, &fences).all(|node| node.leaving);
                 require(is_leaving, "Rule 10: the group still serves keys that it has let go of")
+            }
+            Subject::Entries(are_of_scans) => {
+                require(are_of_scans, "an entry of the index points to no scan of the default table")
             }
             Subject::Split { .. } | Subject::LetGo(..) | Subject::Other => Ok(()),
         }

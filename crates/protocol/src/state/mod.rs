@@ -93,6 +93,7 @@ extension! {
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
         80 => pub pins: Pins,
+        83 => pub dropped_tables: crate::roster::DroppedTables,
         40 => pub rebuilt: RebuiltRanges,
         /// In a halted replica that has applied its whole log: the last entry that it knew to be committed, and the last revision then.
         41 => pub committed: Option<(Index, Revision)>,
@@ -115,10 +116,12 @@ const _: fn(GroupMeta) = |ledger| {
         rebuilt,
         committed,
         descent,
+        dropped_tables,
     } = ext;
     let _travels =
         (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
-    let _stays = (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed);
+    let _stays =
+        (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed, dropped_tables);
 };
 
 impl GroupMeta {

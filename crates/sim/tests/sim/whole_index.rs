@@ -651,3 +651,27 @@ fn lookups_share_their_rounds_and_get_every_receipt_only_until_they_know_the_ter
     assert!(page.gap.is_none() && has_left(&page) && page.terms != first.terms, "{page:?}");
     Ok(())
 }
+
+/// Bug 703: format 10 gave the records of tables entries too.
+#[cfg(debug_assertions)]
+#[test]
+fn entries_for_the_records_of_tables_are_never_shown_and_go_with_the_upgrade() -> Result {
+    const KEY: &str = "a key of the table";
+    let mut stage = Stage::new(Setup { format: Format::V10, ..Setup::default() })?;
+    let create = TableChange::Create { is_timed: false, is_atomic: false, retention: None };
+    stage.set(Setting::Table("loads".into(), create))?;
+    stage.set(Setting::ParcelIndex(true))?;
+    let table = stage.world.roster().tables().named("loads").expect("it was made").id;
+    let before = stage.world.settle()?.records;
+    rightlink_protocol::planted::Bug::TableKeysAreIndexed.plant_during(|| {
+        stage.put(&table.key(KEY.as_bytes()))?;
+        stage.world.run_for(SECOND)
+    })?;
+    assert_eq!(stage.world.settle()?.records, before + 2);
+    assert!(stage.look_up(KEY)?.scans.is_empty());
+
+    rightlink_sim::world::Finalizer::default().finish(&mut stage.world)?;
+    stage.demand_whole_answer()?;
+    assert_eq!(stage.world.settle()?.records, before + 1);
+    Ok(())
+}

@@ -93,6 +93,22 @@ pub enum Server {
     Group,
 }
 
+impl Write {
+    /// Returns the first of the keys that the write may give a record which passes the `test`. A gate must ask this, and not go by
+    /// [`Write::key`] and [`Write::value`], since a write may have many keys, and may only delete them.
+    #[inline]
+    pub fn find_put(&self, mut test: impl FnMut(&[u8]) -> bool) -> Option<&[u8]> {
+        match self.declaration().keys {
+            Keys::One(key) => (self.value().is_some() && test(key)).then_some(key),
+            Keys::Rows(fill) => fill.rows().iter().map(|(key, _)| key).find(|key| test(key)),
+            Keys::Steps(atomic) => {
+                atomic.steps().find(|step| step.value().is_some() && test(step.key)).map(|step| step.key)
+            }
+            Keys::None | Keys::Near(_) | Keys::Range { .. } | Keys::Within { .. } | Keys::Any => None,
+        }
+    }
+}
+
 impl<'a> Keys<'a> {
     #[inline(always)]
     pub(super) fn ascending(from: &'a Bytes, to: &'a Option<Bytes>) -> Keys<'a> {

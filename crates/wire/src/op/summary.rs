@@ -87,10 +87,9 @@ impl Summary {
 impl Grouping {
     /// Returns the bucket of the record with this key.
     pub fn bucket_of(self, key: &[u8]) -> Bucket {
-        match split_timed(key).map(|(_, key)| KeyKind::of(key)) {
-            Some(KeyKind::Scan { depot, micros, .. }) => self.bucket_at((depot, micros)),
-            Some(KeyKind::Short | KeyKind::Text) | None => Bucket::default(),
-        }
+        KeyKind::of(key)
+            .timed()
+            .map_or_else(Bucket::default, |(depot, micros, _)| self.bucket_at((depot, micros)))
     }
 
     /// Returns the bucket of every key in `keys` that is long enough for a scan's, if they all have the same.

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use rightlink_census::fleet::for_each;
 use rightlink_census::words::distinct;
 use rightlink_census::{Census, Fleet, Group};
-use rightlink_protocol::Retention;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::roster::{Roster, TableChange, is_roster_group};
+use rightlink_protocol::{Format, MachineId, Retention};
+use rightlink_tree::GroupId;
 use rightlink_wire::{Address, node_address};
 
 use crate::failure::{Exit, Result};
@@ -71,6 +72,15 @@ pub async fn run(target: &Target, args: Args) -> Result {
 pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     let fleet = target.fleet()?;
     let census = Census::take(&fleet).await?;
+    if let Setting::Table(name, _) = &setting
+        && census.roster.pending_drop_of(name).is_some()
+    {
+        await_drop(&fleet, name, target.timeout).await.map_err(|problem| {
+            Exit::Refused.because(format!(
+                "an earlier table `{name}` is still being dropped: {problem} Nothing was changed."
+            ))
+        })?;
+    }
     let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
     // During an election any machine will do, since it passes the request on.
     let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
@@ -78,7 +88,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     fleet.ask(&census.address(machine), AdminRequest::Set(setting.clone())).await?;
 
     let up: Vec<_> = census.up().map(|status| census.shard_address(status.machine)).collect();
-    let mut unaware = until_heard(&fleet, &up, &setting, target.timeout).await;
+    let mut unaware = until_heard(&fleet, &up, &setting, &census.roster, target.timeout).await;
     if unaware.len() == up.len() {
         return Err(Exit::Unknown
             .because("the change was accepted, but no machine shows it. See `rightlink status`."));
@@ -94,19 +104,76 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
             tokio::time::sleep(Retention::LEASE + Retention::LEASE / 4).await;
         }
     }
+    if let Setting::Table(name, TableChange::Drop(_)) = &setting {
+        let confirmed = match census.roster.format() >= Format::V11 {
+            true => await_drop(&fleet, name, target.timeout).await,
+            false => require_majorities(&census, &unaware),
+        };
+        confirmed.map_err(|problem| {
+            Exit::Unknown.because(format!(
+                "the table `{name}` has been dropped, but {problem} Its name cannot be used again until they have."
+            ))
+        })?;
+    }
     Ok(census)
 }
 
-/// Returns the machines that still do not show the setting when the time is up.
+/// Waits until every group has logged the drop of the table of this name, or says which have not.
+async fn await_drop(fleet: &Fleet, name: &str, timeout: Duration) -> std::result::Result<(), String> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let problem = match fleet.newest_roster().await {
+            Ok(roster) => match roster.pending_drop_of(name) {
+                Some(pending) => {
+                    describe_unconfirmed(&Vec::from_iter(pending.awaited.iter().copied()), &roster)
+                }
+                None => return Ok(()),
+            },
+            Err(_) => "no machine says whether the groups have confirmed that.".into(),
+        };
+        if Instant::now() > deadline {
+            return Err(problem);
+        }
+        wait::pause(1).await;
+    }
+}
+
+/// In format 10 no group logs a drop, so the machines that are `unaware` of it must be too few to serve any group.
+fn require_majorities(census: &Census, unaware: &[Address]) -> std::result::Result<(), String> {
+    let is_unaware = |machine: &&MachineId| unaware.contains(&census.shard_address(**machine));
+    let may_serve = |group: &GroupId| {
+        let members = census.roster.members_of(*group);
+        2 * members.iter().filter(is_unaware).count() > members.len()
+    };
+    let groups = Vec::from_iter(census.roster.groups.keys().copied().filter(may_serve));
+    if groups.is_empty() { Ok(()) } else { Err(describe_unconfirmed(&groups, &census.roster)) }
+}
+
+fn describe_unconfirmed(groups: &[GroupId], roster: &Roster) -> String {
+    let members = groups.iter().flat_map(|&group| roster.members_of(group));
+    let nodes =
+        distinct(members.filter_map(|&member| roster.address_of(member)).map(|shard| node_address(shard)));
+    format!("some groups have not confirmed that, and may still serve it. Their members are {}.", list(nodes))
+}
+
+/// Returns the machines that still do not show the setting when the time is up. The roster is from `before` the change.
 pub(super) async fn until_heard(
     fleet: &Fleet,
     machines: &[Address],
     setting: &Setting,
+    before: &Roster,
     timeout: Duration,
 ) -> Vec<Address> {
     let (deadline, mut unaware) = (Instant::now() + timeout, machines.to_vec());
-    let unless_aware = async |address: Address| match fleet.probe(&address, AdminRequest::Roster).await {
-        Ok(AdminReply::Roster(roster)) if is_in_force(setting, &roster) => None,
+    let request = match setting {
+        // A machine answers this one only once its tables are on its disk. No machine has the number zero.
+        Setting::Table(..) | Setting::ParcelIndex(_) if before.format() >= Format::V10 => {
+            AdminRequest::RosterFor(MachineId(0))
+        }
+        _ => AdminRequest::Roster,
+    };
+    let unless_aware = async |address: Address| match fleet.probe(&address, request.clone()).await {
+        Ok(AdminReply::Roster(roster)) if is_in_force(setting, before, &roster) => None,
         _ => Some(address),
     };
     loop {
@@ -118,7 +185,7 @@ pub(super) async fn until_heard(
     }
 }
 
-fn is_in_force(setting: &Setting, roster: &Roster) -> bool {
+fn is_in_force(setting: &Setting, before: &Roster, roster: &Roster) -> bool {
     let settings = &roster.settings;
     match setting {
         Setting::RepairAfter(span) => settings.repair_after == *span,
@@ -126,7 +193,10 @@ fn is_in_force(setting: &Setting, roster: &Roster) -> bool {
         Setting::ParcelIndex(on) => roster.parcel_index().is_on() == *on,
         Setting::MaxHold(span) => roster.max_hold() == *span,
         Setting::Release(name) => roster.hold(name).is_none(),
-        Setting::Table(name, TableChange::Create { .. }) => roster.tables().named(name).is_some(),
+        Setting::Table(name, TableChange::Create { .. }) => {
+            // An earlier table may have had that name.
+            roster.tables().named(name).is_some_and(|table| !before.tables().has_dropped(table.id))
+        }
         Setting::Table(_, TableChange::Retain(id, retention)) => {
             roster.tables().get(*id).is_some_and(|table| table.retention == *retention)
         }

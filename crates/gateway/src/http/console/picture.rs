@@ -88,7 +88,9 @@ fn group(group: &Group, census: &Census) -> Value {
 /// As `[depot, age, requests a second]`.
 fn heat(census: &Census) -> Value {
     let mut sums: BTreeMap<Place, u64> = BTreeMap::new();
-    for (&place, requests) in census.up().flat_map(|status| &status.traffic.heat) {
+    for (&place, requests) in
+        census.up().flat_map(|status| &status.traffic.heat).filter(|(place, _)| place.is_of_depot())
+    {
         *sums.entry(place).or_default() += requests;
     }
     let mut places: Vec<_> = sums.into_iter().collect();

@@ -26,7 +26,8 @@ impl Upkeep {
     pub async fn look(&mut self, census: &Census, fleet: &Fleet) -> Value {
         self.learn_releases(census, fleet).await;
         let trail = Trail::read(fleet, fleet.seeds().to_vec(), ENTRIES_READ).await;
-        let acts = trail.entries.iter().rev().take(ACTS_SHOWN).map(to_cells);
+        let names = trail.table_names(census.roster.tables());
+        let acts = trail.entries.iter().rev().take(ACTS_SHOWN).map(|entry| to_cells(entry, &names));
         let has_trail = trail.unread.is_empty();
         json!({
             "nodes": self.nodes(census),

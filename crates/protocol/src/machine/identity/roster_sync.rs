@@ -281,13 +281,16 @@ impl Machine {
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let format = env.format();
         let last_departure = env.roster.last_departure();
+        let (tables, index) = (env.roster.tables().clone(), env.roster.parcel_index());
         if !edit(Arc::make_mut(&mut env.net.cx.roster)) {
             return;
         }
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
         let halts_any = self.replicas.active().any(is_gone);
         let removes_machine = env.roster.last_departure() != last_departure;
+        let changes_tables = *env.roster.tables() != tables || env.roster.parcel_index() != index;
         if history(&env.roster) != before
+            || changes_tables
             || env.format() != format
             || halts_any
             || env.roster.settings.revoked != revoked
@@ -295,10 +298,14 @@ impl Machine {
         {
             // No restart may find a replica of a successor beside a roster from before its recovery. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
-            // roster's group goes by the revoked names on its disk. Nor may it wait for a machine that has erased itself.
+            // roster's group goes by the revoked names on its disk. Nor may it wait for a machine that has erased itself,
+            // or take a name for a table that has been dropped.
             let batch = env.storage.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             if removes_machine {
                 env.identity.removal_logged_in = batch;
+            }
+            if changes_tables {
+                env.identity.tables_logged_in = batch;
             }
         }
         for (peer, address) in

@@ -16,6 +16,7 @@ use rightlink_wire::{Gap, Op, Outcome, Receipt, Scan, Seen, Where, Whereabouts};
 
 use super::reason_of;
 use super::round::Terms;
+use super::watermark::Watermark;
 use crate::base::codec;
 use crate::base::planted::planted;
 use crate::env::Context;
@@ -32,7 +33,8 @@ const BYTES_A_PAGE: usize = Scan::MAX_BYTES as usize;
 /// Tells the search for entries from those for records and for receipts, which are numbered from zero in their order.
 pub const OF_ENTRIES: u16 = u16::MAX;
 
-/// Says that in this build a parcel's later scans all have their entries, but for these. Only the client that forges one is misled.
+/// Says that in this build a parcel's later scans all have their entries, but for these. A client that forges one can only
+/// miss scans, since no position is read unless it [is a scan's](Lookup::add_candidate).
 type Proof = (IndexBuild, Vec<Position>);
 
 pub struct Lookup {
@@ -113,9 +115,10 @@ impl Lookup {
     }
 
     /// Returns whether the client accepts an answer that is complete only up to the `watermark`.
-    pub fn take_watermark(&mut self, watermark: Option<Mark>, env: &Context) -> bool {
+    pub fn take_watermark(&mut self, watermark: &Watermark, env: &Context) -> bool {
         let accepts = |mark: &Mark| self.accepts_staleness() && mark.age(env) <= self.request.max_staleness;
-        self.watermark = watermark.filter(accepts);
+        self.watermark = watermark.of(self.build).filter(accepts);
+        self.terms = self.watermark.map(|_| watermark.terms().clone());
         self.watermark.is_some()
     }
 
@@ -145,6 +148,10 @@ impl Lookup {
 
     pub fn has_candidates(&self) -> bool {
         !self.candidates.is_empty()
+    }
+
+    pub fn has_found_any(&self) -> bool {
+        !self.found.is_empty()
     }
 
     /// Returns the first searches. The page may have so many bytes of values.
@@ -193,8 +200,10 @@ impl Lookup {
         self.failure.get_or_insert_with(|| reason_of(outcome));
     }
 
+    /// Any twelve bytes can come here, from a proof or from an entry that format 10 made for another table's record.
     fn add_candidate(&mut self, position: Position) {
         if position[..] >= self.request.cursor[..]
+            && entry::is_of_scan(&position, &self.request.parcel)
             && self.candidates.insert(position)
             && self.candidates.len() > SCANS_A_PAGE + 1
         {
@@ -262,11 +271,12 @@ impl Lookup {
         due.map(|(search, &receipt)| (search, Ask::CheckReceipt(receipt))).collect()
     }
 
-    /// If a receipt could not be checked, its group's new one is withheld. The client would take that for an acceptance.
+    /// If a receipt could not be checked, its group's new one is withheld. The client would take that for an acceptance. An answer
+    /// that goes by the watermark must not need that group, so it is only given no terms, and the client asks again next time.
     fn handle_check(&mut self, presented: usize, outcome: Outcome) {
         let group = self.seen.receipts()[presented].group;
         if matches!(outcome, Outcome::Failed(_)) && self.receipts.remove(&group).is_some() {
-            self.note_failure(&outcome);
+            if self.watermark.is_some() { self.terms = None } else { self.note_failure(&outcome) }
         }
     }
 

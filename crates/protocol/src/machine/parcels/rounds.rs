@@ -4,8 +4,7 @@
 //! That goes for the whole cluster: a machine hands its parcels to the *host*, which is the one that leads the roster's group. The
 //! host is only a meeting point. A machine that cannot reach it asks the groups itself.
 //!
-//! Each round also shows how far the index is behind, and so moves the *watermark*. What was true of a build stays true, so a machine
-//! keeps the latest that it has learnt. It only grows old while a group is down.
+//! Each round also shows how far the index is behind, and so moves the [`Watermark`]. That only grows old while a group is down.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use super::lookup::Lookup;
 use super::round::{Tally, Terms, widen};
+use super::watermark::{Reached, Watermark};
 use super::{busy, reason_of};
 use crate::base::codec;
 use crate::base::planted::planted;
@@ -25,7 +25,7 @@ use crate::env::{Context, Network};
 use crate::message::index::{Backlogs, Findings, IndexAsk, ParcelHash, Parcels, RoundAsk};
 use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Mark;
-use crate::roster::{IndexBuild, Stage, is_roster_group};
+use crate::roster::{Stage, is_roster_group};
 use crate::routing::{Owner, PassId};
 use crate::{Format, MachineId, Time};
 
@@ -70,7 +70,7 @@ pub struct Rounds {
     pace: Duration,
     /// The groups that had no keys when they last answered. They are asked only if the others' do not tile the key space.
     keyless: BTreeSet<GroupId>,
-    watermark: Option<(IndexBuild, Mark)>,
+    pub watermark: Watermark,
     terms: Arc<Terms>,
 }
 
@@ -79,6 +79,7 @@ struct Round {
     lookups: Vec<Box<Lookup>>,
     guests: Vec<Guest>,
     began: Mark,
+    told: Reached,
     way: Way,
     began_at: Time,
     asked: u32,
@@ -102,18 +103,14 @@ impl Rounds {
         self.waiting.len() + self.under_way.values().map(|round| round.lookups.len()).sum::<usize>()
     }
 
-    /// Returns a time such that every scan that was acknowledged before it has its entry.
-    pub fn watermark(&self, build: IndexBuild) -> Option<Mark> {
-        self.watermark.filter(|(own, _)| *own == build).map(|(_, mark)| mark)
-    }
-
     pub fn want_refresh(&mut self, env: &Context) {
         self.wants_refresh |= self.is_due(refresh_period(env), env);
     }
 
     pub fn keep_watermark(&mut self, env: &Context) {
         let build = env.roster.parcel_index();
-        let period = if self.watermark(build).is_some() { IDLE_REFRESH_EVERY } else { FIRST_REFRESH_EVERY };
+        let period =
+            if self.watermark.of(build).is_some() { IDLE_REFRESH_EVERY } else { FIRST_REFRESH_EVERY };
         self.wants_refresh |= build.is_on() && env.format() >= Format::V10 && self.is_due(period, env);
     }
 
@@ -142,8 +139,9 @@ impl Rounds {
     /// A guest that names no parcel wants only the watermark, and is given it at once if a round has just begun.
     pub fn host(&mut self, guest: Guest, env: &mut Network) {
         if guest.ask.parcels.is_empty() && !self.is_due(refresh_period(env), env) {
-            let (build, terms) = (env.roster.parcel_index(), guest.ask.known_terms);
-            self.answer(guest, &Findings { build, terms, ..Findings::default() }, &[], env);
+            let (build, terms) = (env.roster.parcel_index(), self.watermark.terms());
+            let findings = Findings { build, terms: terms.digest, ..Findings::default() };
+            self.answer(guest, &findings, &terms.receipts, env);
         } else if self.guests.len() < MAX_GUESTS {
             self.guests.push_back(guest);
         } else {
@@ -206,8 +204,19 @@ impl Rounds {
         let has_no_keys = |ask: &IndexAsk| ask.group().is_some_and(|group| self.keyless.contains(&group));
         let may_spare = matches!(way, Way::Shared) && !asks.iter().all(has_no_keys);
         let (spared, asks) = asks.into_iter().partition(|ask| may_spare && has_no_keys(ask));
-        let mut round =
-            Round { lookups, guests, began, began_at: env.now, way, asked: 0, awaited: 0, spared, tally };
+        let told = self.watermark.told();
+        let mut round = Round {
+            lookups,
+            guests,
+            told,
+            began,
+            began_at: env.now,
+            way,
+            asked: 0,
+            awaited: 0,
+            spared,
+            tally,
+        };
         round.ask(self.last, asks, &mut self.wanted);
         self.under_way.insert(self.last, round);
     }
@@ -246,7 +255,7 @@ impl Rounds {
             let spared = std::mem::take(&mut round.spared);
             return round.ask(id, spared, &mut self.wanted);
         }
-        let Round { mut lookups, guests, began, began_at, way, asked, tally, .. } =
+        let Round { mut lookups, guests, began, told, began_at, way, asked, tally, .. } =
             self.under_way.remove(&id).expect("it was just seen");
         if let Way::Shared = way {
             self.pace = (2 * (env.now - began_at)).clamp(PACE_A_GROUP.0 * asked, PACE_A_GROUP.1 * asked);
@@ -261,10 +270,10 @@ impl Rounds {
             _ => Arc::new(Terms { digest: findings.terms, receipts: std::mem::take(&mut findings.receipts) }),
         };
         let reached = findings.lag.map(|lag| (findings.build, began.earlier_by(lag)));
-        self.watermark = self.watermark.max(reached);
+        self.watermark.advance(reached.max(told), began_at, &self.terms);
         guests.into_iter().for_each(|guest| self.answer(guest, &findings, &self.terms.receipts, env));
         for mut lookup in lookups {
-            lookup.take_findings(&findings, &self.terms, self.watermark(lookup.build));
+            lookup.take_findings(&findings, &self.terms, self.watermark.of(lookup.build));
             ready.push_back(lookup);
         }
     }
@@ -276,7 +285,7 @@ impl Rounds {
             gap: all.gap.clone(),
             unindexed: all.unindexed.among(&guest.ask.parcels),
             unindexed_since: all.unindexed_since,
-            lag: self.watermark(all.build).map(|watermark| watermark.age(env)),
+            lag: self.watermark.of(all.build).map(|watermark| watermark.age(env)),
             terms: all.terms,
             receipts: if all.terms == guest.ask.known_terms { Vec::new() } else { receipts.to_vec() },
         };

@@ -5,15 +5,20 @@
 use rightlink_tree::Key;
 pub use rightlink_wire::parcel_of;
 use rightlink_wire::{
-    DEPOT_BYTES, INDEX_START, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
+    DEPOT_BYTES, INDEX_START, KeyKind, MAX_INDEXED_PARCEL_BYTES, PREFIX_BYTES, depot_and_time, time_bound,
 };
 
 pub use crate::message::index::Position;
+use crate::planted;
 use crate::state::entries::Entries;
 
 /// Returns the entries of the scans among these keys, in no order.
 pub fn of_records<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Entries {
     let (mut entries, mut entry) = (Entries::with_capacity(keys.size_hint().0), Vec::new());
+    let parcel_of = |key: &'a [u8]| match KeyKind::of(key) {
+        KeyKind::Table { own, .. } if planted!(TableKeysAreIndexed) => Some(own),
+        _ => parcel_of(key),
+    };
     for (key, parcel) in keys.filter_map(|key| Some((key, parcel_of(key)?))) {
         entry.clear();
         write(parcel, &position_of_record(key), &mut entry);
@@ -73,4 +78,9 @@ pub fn position_of_entry(entry: &[u8]) -> Option<Position> {
 pub fn record_at(position: &Position, parcel: &[u8]) -> Vec<u8> {
     let (time, depot) = position.split_at(PREFIX_BYTES - DEPOT_BYTES);
     [depot, time, parcel].concat()
+}
+
+/// Whether the key that [`record_at`] returns is a scan's, and so lies in the default table.
+pub fn is_of_scan(position: &Position, parcel: &[u8]) -> bool {
+    parcel_of(&record_at(position, parcel)).is_some()
 }

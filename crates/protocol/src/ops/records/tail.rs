@@ -71,6 +71,7 @@ pub enum Coming<'a> {
 impl Tail {
     /// Must be called before each command is applied. What it returns goes to [`Tail::after_write`].
     #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn before<'a>(&mut self, command: &Command<'a>, last_revision: Revision) -> Option<Coming<'a>> {
         if self.blocks.is_empty() {
             return None;
@@ -93,7 +94,13 @@ impl Tail {
             Command::Expire(Expiry::Keys(keys)) => keys.first().zip(keys.last()).is_none_or(|(low, last)| {
                 self.since(self.whole_from, &Fences::new(low, Some(&Key::after(last)))).next().is_none()
             }),
+            Command::Purge(_) => false,
             Command::AdvanceRevisions(_)
+            | Command::Revoked(_)
+            | Command::RaiseDate(..)
+            | Command::NoteMembers(_)
+            | Command::NoteDropped(_)
+            | Command::Roster(_)
             | Command::CatchUp(..)
             | Command::Forget(..)
             | Command::Pin(_)
@@ -118,8 +125,23 @@ impl Tail {
             ) => true,
             // The handoff itself says which of its records the index lacks.
             Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),
-            // For all that is known here it puts records, so the blocks could no longer say that they have every put.
-            _ => {
+            // These may put records, or change what the revisions mean, so the blocks could no longer say that they have every put.
+            Command::Write { .. }
+            | Command::PutIfAbsent { .. }
+            | Command::Clear { .. }
+            | Command::ClearInPlace(..)
+            | Command::Conditional(_)
+            | Command::Proxied(..)
+            | Command::Seal(_)
+            | Command::ForgetGroup { .. }
+            | Command::Fence(_)
+            | Command::Adopt(_)
+            | Command::Resume(_)
+            | Command::EmptyLeaving(_)
+            | Command::Revert(_)
+            | Command::Mend(_)
+            | Command::Activate(_)
+            | Command::Index(IndexCommand::Switch(_)) => {
                 self.blocks.clear();
                 false
             }
@@ -315,6 +337,17 @@ mod tests {
     use super::*;
     use crate::roster::{FIRST_GROUP, Settings};
     use crate::state::GroupState;
+
+    /// Bug 711: the indexer then had to read all the group's leaves again, at each step of a purge.
+    #[test]
+    fn a_command_that_puts_nothing_leaves_the_puts_in_the_tail() {
+        for command in [Command::Purge(Fences::all()), Command::NoteDropped(Default::default())] {
+            let mut tail = Tail::default();
+            tail.keep(Revision(8), Time::ZERO);
+            tail.before(&command, Revision(8));
+            assert_eq!(tail.first(), Revision(9), "{command:?}");
+        }
+    }
 
     #[test]
     fn a_page_has_the_latest_change_of_each_key_for_as_long_as_the_tail_reaches_back() {

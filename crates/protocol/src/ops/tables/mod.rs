@@ -3,12 +3,13 @@
 //! | Who | Does |
 //! |---|---|
 //! | The machine that takes a request | holds it to its [scope], by its own copy of the roster |
-//! | A leader | takes [writes](refusal) only for tables that exist, and [purges](purge) those that have been dropped |
+//! | A leader | takes [writes](refusal) only for tables that exist, and [logs](drops) and [purges](purge) those that have been dropped |
 
+pub mod drops;
 pub mod purge;
 pub mod scope;
 
-use rightlink_wire::{FailureKind, KeyKind, Keys, Outcome, Reason, TableId, Write, split_table};
+use rightlink_wire::{FailureKind, KeyKind, Outcome, Reason, TableId, Write};
 
 use crate::roster::{Catalogue, Table};
 
@@ -23,14 +24,8 @@ pub fn refusal(write: &Write, catalogue: &Catalogue) -> Option<Outcome> {
         Ok(table) => table,
         Err(refusal) => return Some(refusal),
     };
-    let is_timed = |key: &[u8]| matches!(KeyKind::of(split_table(key).1), KeyKind::Scan { .. });
-    let is_sound = match keys {
-        _ if !id.kind().is_timed || write.value().is_none() => true,
-        Keys::Rows(fill) => fill.rows().iter().all(|(key, _)| is_timed(key)),
-        Keys::Steps(atomic) => atomic.steps().all(|step| step.value().is_none() || is_timed(step.key)),
-        _ => is_timed(write.key()),
-    };
-    (!is_sound).then(|| {
+    let is_untimed = |key: &[u8]| KeyKind::of(key).timed().is_none();
+    (id.kind().is_timed && write.find_put(is_untimed).is_some()).then(|| {
         let problem =
             format!("the keys of the table `{}` are SERIES/TIME/ID, and this one is not", table.name);
         Outcome::failed(FailureKind::Invalid, problem)
@@ -41,9 +36,12 @@ pub fn refusal(write: &Write, catalogue: &Catalogue) -> Option<Outcome> {
 #[inline]
 fn listed(id: TableId, catalogue: &Catalogue) -> Result<&Table, Outcome> {
     catalogue.get(id).ok_or_else(|| match catalogue.has_dropped(id) {
-        true => {
-            Outcome::failed(FailureKind::Invalid, Reason::NoSuchTable.saying("the table has been dropped"))
-        }
+        true => dropped(),
         false => Outcome::failed(FailureKind::Busy, "a machine has yet to hear of the table"),
     })
+}
+
+/// Returns the refusal of a request for a table that has been dropped.
+pub fn dropped() -> Outcome {
+    Outcome::failed(FailureKind::Invalid, Reason::NoSuchTable.saying("the table has been dropped"))
 }

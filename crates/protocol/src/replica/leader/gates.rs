@@ -4,7 +4,7 @@
 //! gate stops, so it may be refused.
 
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Access, FailureKind, Keys, RESERVED_START, Reason, Write, is_reserved};
+use rightlink_wire::{Access, FailureKind, Keys, Op, RESERVED_START, Reason, TableId, Write, is_reserved};
 
 use super::Leader;
 use crate::base::planted::planted;
@@ -48,6 +48,7 @@ impl Leader {
         let place = query.ask.place();
         ownership(place, core)?;
         currency(query, core, env)?;
+        logged_drops(query, core)?;
         self.unshown_receipts(query, core, env)?;
         self.retention(query, core, env)?;
         self.admission(query, place.map(|(_, point)| point), core, env)
@@ -251,6 +252,22 @@ fn currency(query: &Query, core: &mut Core, env: &mut Network) -> Passage {
         Verdict::RolledBack(group) => Err(Stop::RefuseAsRolledBack(group)),
         Verdict::Serve if core.is_current() || query.ask.reads_tree() => Ok(()),
         Verdict::Serve => Err(Stop::AwaitFirstCommit),
+    }
+}
+
+/// Is a write or a lookup for a table that the log has not dropped? The roster of this machine, and of the one that took the request,
+/// may be older. Ranges pass, since a backup walks over what is left of such a table.
+#[inline]
+fn logged_drops(query: &Query, core: &Core) -> Passage {
+    let key = match &query.ask {
+        Ask::Op(Op::Write { write, .. }) => write.key(),
+        Ask::Op(Op::Get { key } | Op::Lookup { key }) => key,
+        _ => return Ok(()),
+    };
+    let is_dropped = TableId::of(key).is_some_and(|id| core.state.ledger.ext.dropped_tables.contains(id));
+    match is_dropped {
+        true => Err(Stop::Answer(Answer::Done { outcome: tables::dropped(), found: None })),
+        false => Ok(()),
     }
 }
 

@@ -179,7 +179,10 @@ impl Admission {
     /// called `Busy`: the others will serve as soon as one of them leads. So is a burst that the disk is about to absorb.
     #[inline]
     fn obstacle_to_write(&mut self, query: &Query, write: &Write, core: &Core, env: &Env) -> Option<Answer> {
-        let (needs_room, is_log_full) = (write.value().is_some(), env.storage.log.room.is_low());
+        // An atomic write may have more deletes than a full group can have under way.
+        let needs_room =
+            write.find_put(|_| true).is_some() || query.ask.value_bytes() > PENDING_BYTES_WHEN_FULL;
+        let is_log_full = env.storage.log.room.is_low();
         if query.write_id().is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some(Answer::failed(FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
         } else if membership::has_too_few_voters_to_write(core, env) {
@@ -200,7 +203,7 @@ impl Admission {
             Some(Answer::failed(FailureKind::Unavailable, STALLED))
         } else if is_log_full || (needs_room && env.health.disk_full) {
             Some(Answer::failed(FailureKind::Busy, "the leader's disk is full, and it is handing over"))
-        } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
+        } else if may_be_lost_with_leaf(write, core, env) {
             Some(Answer::failed(
                 FailureKind::Busy,
                 "the key's leaf is damaged, and no replica is known to have a sound copy",
@@ -344,12 +347,15 @@ fn may_free_room(write: &Write, nodes: &Nodes) -> bool {
         || leaves.next().is_some()
 }
 
-/// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
+/// Whether the leaf of some key that the write puts may be beyond repair. A put needs no page, so the leaf would take it. But the record could
 /// not be read back until an operator had given up the damaged page.
 #[inline]
-fn may_be_lost_with_leaf(key: &[u8], core: &Core, env: &Env) -> bool {
-    let leaf = || core.state.nodes.covering(Level::LEAF, Point::At(key));
+fn may_be_lost_with_leaf(write: &Write, core: &Core, env: &Env) -> bool {
+    let is_unreadable = |key: &[u8]| {
+        let leaf = core.state.nodes.covering(Level::LEAF, Point::At(key));
+        leaf.is_some_and(|leaf| leaf.is_unreadable(&env.storage.pages))
+    };
     !env.storage.pages.damaged().is_empty()
-        && leaf().is_some_and(|leaf| leaf.is_unreadable(&env.storage.pages))
+        && write.find_put(is_unreadable).is_some()
         && !core.mates.has_sound_copy(core, env)
 }

@@ -113,6 +113,7 @@ impl Undecided {
             | Command::Index(_)
             | Command::RaiseDate(..)
             | Command::NoteMembers(_)
+            | Command::NoteDropped(_)
             | Command::CatchUp(..)
             | Command::Activate(_) => {}
             Command::Seal(_)

@@ -120,7 +120,7 @@ function describe() {
     .map(([depot, rate]) => `${depot} (${number(rate)} /s, ${percent(rate / all)})`);
   byId("heat-note").textContent = picture.heat.length
     ? `requests by depot and by the age of their key · the busiest depots: ${busiest.join(", ")}`
-    : "no requests just now";
+    : "no requests for scans just now";
   const listed = picture.refused
     .slice(0, RANGES_LISTED)
     .map(({ group, keys }) => `refused in group ${group}: ${keys}`);

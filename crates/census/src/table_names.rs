@@ -1,0 +1,78 @@
+//! Ranges of the tree as the users of their tables know them, also after a table has been dropped.
+
+use std::collections::BTreeMap;
+
+use rightlink_client::ScanKey;
+use rightlink_tree::Fences;
+use rightlink_wire::{TableId, ordinary_keys};
+use serde_json::{Value, json};
+
+/// The names that some tables have, or had.
+#[derive(Default)]
+pub struct TableNames(BTreeMap<TableId, String>);
+
+impl FromIterator<(TableId, String)> for TableNames {
+    fn from_iter<I: IntoIterator<Item = (TableId, String)>>(names: I) -> TableNames {
+        TableNames(names.into_iter().collect())
+    }
+}
+
+impl TableNames {
+    /// Returns ``LOW..HIGH of the table `NAME` `` for each table that has some of the keys. Its bounds can be given with `--table NAME`.
+    pub fn show(&self, keys: &Fences) -> String {
+        let (first, last) = (TableId::of(&keys.low), keys.high.key().and_then(|high| TableId::of(high)));
+        if first.is_none() && last.is_none() {
+            return ScanKey::show_range(keys);
+        }
+        let mut ids = Vec::from_iter(self.0.keys().copied().chain(first).chain(last));
+        ids.sort();
+        ids.dedup();
+        let in_table = |id: TableId| {
+            let show = if id.kind().is_timed { ScanKey::show_range } else { ScanKey::show_range_of_bytes };
+            Some(format!("{} of the table `{}`", show(&id.own_part(keys)?), self.name(id)))
+        };
+        let of_scans = keys
+            .intersect(&ordinary_keys())
+            .map(|own| format!("{} of the default table", ScanKey::show_range(&Fences::new(&own.low, None))));
+        Vec::from_iter(of_scans.into_iter().chain(ids.into_iter().filter_map(in_table))).join(", ")
+    }
+
+    /// Returns `from` and `to`, and also `table` if the keys begin in another than the default one. They then end with it at the latest.
+    pub fn to_json(&self, keys: &Fences) -> Value {
+        let bounds = |keys: &Fences, show: fn(&[u8]) -> String| json!({ "from": show(&keys.low), "to": keys.high.key().map(|high| show(high)) });
+        let Some((id, own)) = TableId::of(&keys.low).and_then(|id| Some((id, id.own_part(keys)?))) else {
+            return bounds(keys, ScanKey::show);
+        };
+        let mut range = bounds(&own, if id.kind().is_timed { ScanKey::show } else { ScanKey::show_bytes });
+        range["table"] = self.name(id).into();
+        range
+    }
+
+    /// No table can have the name that stands in for a forgotten one.
+    fn name(&self, id: TableId) -> String {
+        self.0.get(&id).cloned().unwrap_or_else(|| format!("#{}", id.number()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::TableKind;
+
+    use super::*;
+
+    #[test]
+    fn a_range_is_shown_in_the_terms_of_each_of_its_tables() {
+        let [loads, temps] = [false, true]
+            .map(|is_timed| TableId::new(TableKind { is_timed, is_atomic: false }, 1 + u32::from(is_timed)));
+        let names = TableNames::from_iter([(temps, "temps".into())]);
+        let series = Fences::new(&temps.key(&[0, 0, 0, 17]), Some(&temps.key(&[0, 0, 0, 18])));
+        assert_eq!(names.show(&series), "17..18 of the table `temps`");
+        assert_eq!(names.to_json(&series), json!({ "from": "17", "to": "18", "table": "temps" }));
+        assert_eq!(names.show(&loads.keys()), "all keys of the table `#1`");
+        assert_eq!(names.show(&Fences::new(b"k", None)), "k..");
+        assert_eq!(
+            names.show(&Fences::new(b"k", Some(&loads.key(b"m")))),
+            "k.. of the default table, ..m of the table `#1`"
+        );
+    }
+}
