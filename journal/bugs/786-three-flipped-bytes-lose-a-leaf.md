@@ -8,7 +8,9 @@ Status: fixed.
 
 **Cause.** An ordinary leaf's first page had gained a directory of parts with their own checksums, as a segment has. Repair and salvage still read by parts only in segments.
 
-**Fix.** Any leaf with a damaged page is read by parts: by the peer that supplies a repair, by `delete --unreadable`, and by a recovery and `remains`. A page without a directory is one part. The disk reads a small page in one go, which one bad sector fails, so it then reads the directory and each part by itself.
+**Fix.** Any leaf with a damaged page is read by parts: by the peer that supplies a repair, by `delete --unreadable`, by a recovery and `remains`, and by lookups, scans and feeds, so its sound parts stay served. A page without a directory is one part. The disk reads a small page in one go, which one bad sector fails, so it then reads the directory and each part by itself.
+
+On real nodes with the same part damaged on all three, 78 of the 90 records were salvaged. A recovery from one damaged survivor served as many.
 
 **Cost.** A damaged leaf takes one more read before it is given up, which is begun for 64 leaves at a time. A salvage cuts a leaf at the parts that are lost.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The lag in bytes was taken to be the difference of the replicas' sizes, which overwrites leave at zero, and 5,000 entries may be over a gigabyte. Readiness never looked at the disk, or at a copy under way.
 
-**Fix.** A replica that is over 64 entries behind is ready only if it has applied what its mates had a second ago, which one that has just started has yet to show (`replica/raft/keeping_up.rs`). One that takes a copy is not ready. Nor is a machine whose disk has stood still for a second.
+**Fix.** A replica that is over 64 entries behind is ready only if it has applied what its mates had a second ago, which one that has just started has yet to show (`replica/raft/keeping_up.rs`). One that takes a copy is not ready. Nor is a machine whose disk has stood still for a second. `status` names a replica that finds itself behind.
 
 A running total of the log's bytes in each heartbeat would have needed a new format, and so would not have helped during an upgrade, when nodes are restarted in turn.
 

@@ -18,6 +18,8 @@ pub struct Lag {
     pub entries: u64,
     /// An estimate, which leaves out whatever only replaces other data.
     pub bytes: u64,
+    /// The replica has found itself far behind, perhaps by overwrites.
+    is_admitted: bool,
     applied: Index,
     goal: Index,
 }
@@ -30,13 +32,14 @@ impl Lag {
             group: replica.group,
             entries: freshest.applied.0 - replica.applied.0,
             bytes: freshest.bytes.saturating_sub(held),
+            is_admitted: replica.is_far_behind,
             applied: replica.applied,
             goal: freshest.applied,
         }
     }
 
     fn is_far(&self) -> bool {
-        is_far_behind(self.entries, self.bytes)
+        is_far_behind(self.entries, self.bytes) || (self.is_admitted && self.entries > 0)
     }
 }
 

@@ -379,6 +379,29 @@ fn a_segment_is_repaired_from_replicas_that_have_each_lost_another_leaf_of_it() 
     Ok(())
 }
 
+#[test]
+fn a_segment_is_repaired_from_replicas_on_each_of_which_another_leaf_of_it_hangs() -> Result {
+    let mut stage = Stage::filled()?;
+    let machines = stage.world.machines();
+    for (&id, position) in machines.iter().zip([0, 10, 20]) {
+        stage.world.inject(Fault::Injure(id, Injury::HangSegments(position)))?;
+        stage.world.inject(Fault::Crash(id, Crash::Kill))?;
+    }
+    machines.iter().try_for_each(|&id| stage.world.inject(Fault::Restart(id)))?;
+    stage.world.run_for(120 * SECOND)?;
+    for &id in &machines {
+        let status = stage.world.machine(id).expect("it is up").status();
+        assert!(
+            status.counters.pages_repaired as usize >= RECORDS / 4 / SEGMENT_LEAVES,
+            "{:?}",
+            status.counters
+        );
+        assert!(status.replicas.iter().all(|replica| replica.damaged_pages == 0));
+    }
+    assert!((0..RECORDS).all(|number| stage.holds(2 * number).unwrap()));
+    Ok(())
+}
+
 /// Bug 401: tombstones were weighed by their own size.
 #[test]
 fn records_that_are_deleted_one_by_one_give_their_room_back() -> Result {

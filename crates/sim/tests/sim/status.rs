@@ -231,6 +231,8 @@ fn a_replica_is_not_ready_while_it_lacks_many_overwrites() -> Result {
             .all(|replica| replica.unreadiness().is_none())
     };
     assert!(world.run_until(2 * SECOND, |world| !is_ready(world))?);
+    let problems = problems(&world.status(World::run_for)?).join("\n");
+    assert!(problems.contains("is behind the other replicas"), "{problems}");
     assert_well_once_healed(&mut world)?;
     assert!(is_ready(&world));
     Ok(())

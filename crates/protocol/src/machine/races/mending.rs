@@ -178,4 +178,5 @@ fn a_part_that_every_replica_has_lost_does_not_keep_its_neighbours_from_being_sa
         rest = wanted.without(&keys).next();
     }
     assert_eq!(salvaged, [b"a", b"c"]);
+    assert_eq!(trio.call(holder, Op::Get { key: "c".into() }), Outcome::Value(Some("1".into())));
 }

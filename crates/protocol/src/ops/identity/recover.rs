@@ -189,7 +189,7 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
         return Ok(RecoveryReply::Outdated);
     };
     let leaf = node.leaf().expect("the lowest level");
-    if node.is_segment() || node.is_unreadable(pages) {
+    if node.is_read_by_parts(pages) {
         keys = leaf.first_alike(&keys, pages).inspect_err(|_| look_for_sound_parts(&keys, nodes, pages))?;
     }
     let mut part = leaf.sound_part(&keys, node.changed_at, pages)?;

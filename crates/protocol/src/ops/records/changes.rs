@@ -82,8 +82,8 @@ pub fn read(
 fn refuse_damaged(low: Key, reader: &mut Reader<'_>) -> Result<Outcome, Miss> {
     let node = reader.nodes.serving(Level::LEAF, Point::At(&low)).ok_or(Miss::Elsewhere)?;
     let mut keys = Fences { low, high: node.fences().high.clone() };
-    if let Some(segment) = node.leaf().filter(|_| node.is_segment()) {
-        keys = segment.first_alike(&keys, reader.pages).map_err(Miss::Unread)?;
+    if let Some(leaf) = node.leaf().filter(|_| node.is_read_by_parts(reader.pages)) {
+        keys = leaf.first_alike(&keys, reader.pages).map_err(Miss::Unread)?;
     }
     let failure =
         Failure::new(FailureKind::Busy, "the key's leaf is damaged, and could not be read from disk");

@@ -185,6 +185,8 @@ fn read_first(node: &Node, keys: Fences, storage: &mut Storage) -> Option<(Fence
         Err(Unread::Reading(_)) => None,
         Err(Unread::Damaged(_)) => {
             let leaf = node.leaf().expect("only a leaf has pages");
+            // This finds out which parts of a segment make its reads hang.
+            let keys = leaf.first_alike(&keys, pages).ok()?;
             match leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::ALL, pages, cache) {
                 Ok(part) => Some((part.fences, Some(part.records))),
                 Err(Unread::Reading(_)) => None,

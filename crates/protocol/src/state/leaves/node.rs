@@ -242,6 +242,12 @@ impl Node {
         on_disk.is_some_and(|leaf| leaf.pages().any(|page| pages.damaged().contains(&page)))
     }
 
+    /// Whether a read takes only the parts of its pages that it needs. An ordinary leaf is read whole, unless that has failed.
+    #[inline]
+    pub fn is_read_by_parts(&self, pages: &Pages) -> bool {
+        self.is_segment() || self.is_unreadable(pages)
+    }
+
     /// Roughly the memory that it takes besides its records, which no cache can win back.
     #[inline]
     pub fn metadata_bytes(&self) -> usize {

@@ -464,7 +464,8 @@ impl Nodes {
                 return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
             }
         }
-        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
+        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_read_by_parts(pages))
+        {
             let Size { records, bytes } = leaf.size();
             let share = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
             let ahead = ReadAhead { share, until };
@@ -494,7 +495,8 @@ impl Nodes {
             let read = read.map(|records| self.opened.records = records);
             return Some((node, read.map(|()| &self.opened.records)));
         }
-        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_segment()) {
+        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_read_by_parts(pages))
+        {
             let read = leaf.read_key(key, pages, cache).map(|records| self.opened.records = records);
             return Some((node, read.map(|()| &self.opened.records)));
         }
