@@ -165,6 +165,7 @@ fn what(act: &Act, names: &TableNames) -> String {
                     format!("{name}{}", retention.unwrap_or(" --retention off".into()))
                 }
                 TableChange::Drop(_) => name.clone(),
+                TableChange::Restore { .. } => format!("{name}, from a backup"),
             }
         }
         Act::Set(Setting::MaxHold(span)) => format!("max-hold {}", format_duration(*span)),

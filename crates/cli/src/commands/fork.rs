@@ -49,7 +49,7 @@ pub async fn run(
                 machines.into_iter().zip(replies).filter_map(|(to, reply)| reply.ok().map(|_| to)).collect();
         }
     }
-    // The new cluster has the newest format, so a machine of an earlier release would stop the fork halfway.
+    // A salvage refuses a machine of an earlier release, which would stop the fork halfway.
     accept_loss::require_this_release("a fork", &machines, &fleet)
         .await
         .map_err(|reason| Exit::Refused.because(format!("{reason}. Nothing was changed.")))?;

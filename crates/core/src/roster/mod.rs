@@ -85,7 +85,7 @@ pub use self::parcel_index::IndexBuild;
 pub use self::repair::Outage;
 use self::revision_base::RevisionBase;
 pub use self::shards::MAX_SHARDS;
-pub use self::tables::{Catalogue, Table, TableChange, check_table_name, no_such_table};
+pub use self::tables::{Catalogue, Table, TableChange, TableIdentity, check_table_name, no_such_table};
 use crate::base::extension::extension;
 use crate::base::identity::incarnation::{IncarnationDigest, IncarnationMap};
 use crate::base::identity::receipt::CommitReceipt;
@@ -132,6 +132,8 @@ extension! {
     pub struct RosterExt for Roster {
         1 => format: Format,
         40 => origin: Option<Origin>,
+        /// Needs format 11.
+        43 => recoveries_before_fork: RecoveryNumber,
         20 => electorate: Option<Electorate>,
         50 => receipt: Option<CommitReceipt>,
         /// The newest backup that has been reported has every write from before this time.

@@ -2,6 +2,9 @@
 //!
 //! A table's keys begin with its [id](TableId), and no number is given out twice. So the keys of a table that has been dropped
 //! are nobody's for good, and leaders [purge](Catalogue::dropped_keys) whatever they find among them.
+//!
+//! A number means something only in one cluster, and a name may pass to another table. What lasts through backups, restores and forks
+//! is a table's [identity](TableIdentity).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Roster, RunId};
 use crate::base::extension::extension;
-use crate::{Format, Retention, planted};
+use crate::{ClusterId, Format, Retention, planted};
 
 /// Every amendment of the roster carries them all.
 const MOST_TABLES: usize = 256;
@@ -21,11 +24,29 @@ const MAX_NAME_BYTES: usize = 48;
 const LEAST_LEAP: u32 = 1024;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Catalogue {
     tables: BTreeMap<TableId, Table>,
     last_number: u32,
     /// Numbers that lost editions of the roster may have given out. Nobody has dropped those tables.
     overlooked: Vec<Range<u32>>,
+    #[serde(skip)]
+    ext: CatalogueExt,
+}
+
+extension! {
+    #[derive(Eq)]
+    pub struct CatalogueExt for Catalogue {
+        /// The last few tables that were dropped away from their birthplaces, each with its number here. Needs format 11.
+        1 => dropped: Vec<(TableIdentity, TableId)>,
+    }
+}
+
+/// The cluster in which a table was first made, and its id there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableIdentity {
+    pub cluster: ClusterId,
+    pub id: TableId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,23 +62,48 @@ pub struct Table {
 
 extension! {
     #[derive(Eq)]
-    pub struct TableExt for Table {}
+    pub struct TableExt for Table {
+        /// A table has this once a restore or a fork has taken it from its birthplace. Needs format 11.
+        1 => identity: Option<TableIdentity>,
+    }
+}
+
+impl Table {
+    /// Returns the stand-in for a table of which only records are left, since a recovery has lost its name.
+    pub fn unnamed(id: TableId) -> Table {
+        Table { name: format!("recovered-{}", id.number()), id, retention: None, ext: TableExt::default() }
+    }
+
+    /// Returns the identity of a table in the catalogue of this `cluster`.
+    pub fn identity(&self, cluster: ClusterId) -> TableIdentity {
+        self.ext.identity.unwrap_or(TableIdentity { cluster, id: self.id })
+    }
 }
 
 /// A change to the table of some name. One that has an id does nothing to a later table of that name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TableChange {
-    Create { is_timed: bool, is_atomic: bool, retention: Option<Retention> },
+    Create {
+        is_timed: bool,
+        is_atomic: bool,
+        retention: Option<Retention>,
+    },
     Retain(TableId, Option<Retention>),
     Drop(TableId),
+    /// Makes a backup's table again. It gets back the id that it `had` in this cluster, if a recovery has overlooked that. Needs
+    /// format 11.
+    Restore {
+        identity: TableIdentity,
+        had: Option<TableId>,
+    },
 }
 
 impl Catalogue {
-    /// Returns the tables in the order of their keys.
     pub fn has_atomic(&self) -> bool {
         self.iter().any(|table| table.id.kind().is_atomic)
     }
 
+    /// Returns the tables in the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = &Table> {
         self.tables.values()
     }
@@ -78,9 +124,27 @@ impl Catalogue {
 
     /// False for a table that is only newer than this catalogue.
     pub fn has_dropped(&self, id: TableId) -> bool {
-        id.number() <= self.last_number
-            && !self.tables.contains_key(&id)
-            && !self.overlooked.iter().any(|numbers| numbers.contains(&id.number()))
+        id.number() <= self.last_number && !self.tables.contains_key(&id) && !self.overlooks(id)
+    }
+
+    /// Whether an edition that a recovery did not find may have made this table.
+    pub fn overlooks(&self, id: TableId) -> bool {
+        self.overlooked.iter().any(|numbers| numbers.contains(&id.number()))
+    }
+
+    /// Returns the keys of all that it [overlooks](Catalogue::overlooks).
+    pub fn overlooked_keys(&self) -> impl Iterator<Item = Fences> {
+        kinds().flat_map(|kind| self.overlooked.iter().map(move |it| keys_of(kind, it.start, it.end - 1)))
+    }
+
+    /// Returns the ids under which a restored table of this identity has been dropped.
+    pub fn dropped_as(&self, identity: TableIdentity) -> impl Iterator<Item = TableId> {
+        self.ext.dropped.iter().filter(move |(it, _)| *it == identity).map(|&(_, id)| id)
+    }
+
+    /// Has the tables keep their identities in a fork of this `cluster`.
+    pub(super) fn leave(&mut self, cluster: ClusterId) {
+        self.tables.values_mut().for_each(|table| table.ext.identity = Some(table.identity(cluster)));
     }
 
     /// Returns the numbers of all that it [has dropped](Catalogue::has_dropped), in order.
@@ -100,11 +164,8 @@ impl Catalogue {
     /// Returns the keys of all that it [has dropped](Catalogue::has_dropped).
     pub fn dropped_keys(&self) -> RangeSet {
         let mut keys = RangeSet::default();
-        let kinds = (0..4).map(|bits| TableKind { is_timed: bits & 2 != 0, is_atomic: bits & 1 != 0 });
-        for kind in kinds.filter(|_| self.last_number > 0) {
-            let of_numbers = |first, last| {
-                Fences::new(&TableId::new(kind, first).prefix(), Some(&TableId::new(kind, last).end()))
-            };
+        for kind in kinds().filter(|_| self.last_number > 0) {
+            let of_numbers = |first, last| keys_of(kind, first, last);
             keys.insert(&of_numbers(1, self.last_number));
             self.overlooked
                 .iter()
@@ -125,20 +186,46 @@ impl Catalogue {
         self.tables.values_mut().for_each(|table| table.retention = None);
     }
 
+    /// Whether this table was restored under a [stand-in](Table::unnamed) for its name.
+    fn is_unnamed(&self, id: TableId) -> bool {
+        self.get(id).is_some_and(|table| table.name == Table::unnamed(id).name)
+    }
+
     fn change(&mut self, name: String, change: TableChange) -> Result<(), Explanation> {
         let of_table = |id, mut retention: Option<Retention>| {
             retention.iter_mut().for_each(|retention| retention.ext.table = Some(id));
             retention
         };
         match change {
-            TableChange::Create { .. } if self.named(&name).is_some() => {
+            TableChange::Create { .. } | TableChange::Restore { .. } if self.named(&name).is_some() => {
                 Err(format!("there is a table `{name}` already").into())
             }
-            TableChange::Create { .. } if self.tables.len() >= MOST_TABLES => {
+            TableChange::Restore { identity, had: Some(id) } if self.is_unnamed(id) => {
+                self.tables.entry(id).and_modify(|it| (it.name, it.ext.identity) = (name, Some(identity)));
+                Ok(())
+            }
+            TableChange::Create { .. } | TableChange::Restore { .. } if self.tables.len() >= MOST_TABLES => {
                 Err(format!("the cluster has {MOST_TABLES} tables, and can have no more").into())
             }
-            TableChange::Create { .. } if self.last_number == TableId::LAST_NUMBER => {
+            TableChange::Create { .. } | TableChange::Restore { .. }
+                if self.last_number == TableId::LAST_NUMBER =>
+            {
                 Err("the cluster has used up its numbers for tables".into())
+            }
+            TableChange::Restore { identity, had } => {
+                let id = had.filter(|&id| self.overlooks(id)).unwrap_or_else(|| {
+                    self.last_number += 1;
+                    TableId::new(identity.id.kind(), self.last_number)
+                });
+                let around = |it: &Range<u32>| {
+                    [it.start..it.end.min(id.number()), it.start.max(id.number() + 1)..it.end]
+                };
+                self.overlooked =
+                    self.overlooked.iter().flat_map(around).filter(|it| !it.is_empty()).collect();
+                let mut table = Table { name, ..Table::unnamed(id) };
+                table.ext.identity = Some(identity);
+                self.tables.insert(id, table);
+                Ok(())
             }
             TableChange::Create { is_timed, is_atomic, retention } => {
                 self.last_number += 1;
@@ -157,7 +244,10 @@ impl Catalogue {
                 Ok(())
             }
             TableChange::Drop(id) => {
-                self.tables.remove(&id);
+                let identity = self.tables.remove(&id).and_then(|table| table.ext.identity);
+                let dropped = &mut self.ext.dropped;
+                dropped.extend(identity.map(|identity| (identity, id)));
+                dropped.drain(..dropped.len().saturating_sub(MOST_TABLES));
                 self.last_number -= u32::from(planted!(NumberIsReused) && id.number() == self.last_number);
                 Ok(())
             }
@@ -165,11 +255,20 @@ impl Catalogue {
     }
 }
 
+fn kinds() -> impl Iterator<Item = TableKind> {
+    (0..4).map(|bits| TableKind { is_timed: bits & 2 != 0, is_atomic: bits & 1 != 0 })
+}
+
+/// Returns the keys of the tables of one kind with these numbers and all between them.
+fn keys_of(kind: TableKind, first: u32, last: u32) -> Fences {
+    Fences::new(&TableId::new(kind, first).prefix(), Some(&TableId::new(kind, last).end()))
+}
+
 impl TableChange {
     pub fn retention(&self) -> Option<&Retention> {
         match self {
             TableChange::Create { retention, .. } | TableChange::Retain(_, retention) => retention.as_ref(),
-            TableChange::Drop(_) => None,
+            TableChange::Drop(_) | TableChange::Restore { .. } => None,
         }
     }
 
@@ -179,6 +278,14 @@ impl TableChange {
         let is_timed = match self {
             TableChange::Create { is_timed, .. } => *is_timed,
             TableChange::Retain(id, _) | TableChange::Drop(id) => id.kind().is_timed,
+            TableChange::Restore { identity, had } => {
+                let is_sound =
+                    |id: TableId| TableId::of(&id.prefix()).is_some() && id.kind() == identity.id.kind();
+                if !had.iter().chain([&identity.id]).copied().all(is_sound) {
+                    return Err("that is no id of a table of this kind".into());
+                }
+                identity.id.kind().is_timed
+            }
         };
         if self.retention().is_some() && !is_timed {
             return Err("only a table with timed keys can have a retention".into());
@@ -214,6 +321,9 @@ impl Roster {
     /// Tests also call this, to found a cluster that has tables.
     pub fn change_table(&mut self, name: String, change: TableChange) -> Result<(), String> {
         self.require(Format::V10, "a table")?;
+        if let TableChange::Restore { .. } = change {
+            self.require(Format::V11, "a table's identity")?;
+        }
         let dropped = if let TableChange::Drop(id) = change { Some(id) } else { None };
         if dropped.is_none() && self.pending_drop_of(&name).is_some() {
             return Err(format!("some groups have yet to confirm the drop of the table `{name}`"));
@@ -270,5 +380,30 @@ mod tests {
             assert_eq!(catalogue.dropped_keys().overlapping(&id.keys()).next().is_some(), is_dropped);
         }
         assert!(old < kept && kept < lost && lost < new);
+    }
+
+    #[test]
+    fn a_restored_table_keeps_its_identity_and_gets_back_only_a_number_that_was_overlooked() {
+        let (cluster, mut catalogue) = (ClusterId(1), Catalogue::default());
+        let dropped = create(&mut catalogue, "dropped");
+        let mut lost_edition = catalogue.clone();
+        let [lost, other] = ["lost", "other"].map(|name| create(&mut lost_edition, name));
+        catalogue.change("dropped".into(), TableChange::Drop(dropped)).unwrap();
+        catalogue.leap(RunId(7));
+        let mut restore = |name: &str, id| {
+            let identity = TableIdentity { cluster, id };
+            catalogue.change(name.into(), TableChange::Restore { identity, had: Some(id) }).unwrap();
+            assert_eq!(catalogue.named(name).unwrap().identity(ClusterId(2)), identity);
+            catalogue.named(name).unwrap().id
+        };
+        assert_eq!([restore(&Table::unnamed(lost).name, lost), restore("lost", lost)], [lost; 2]);
+        let copy = restore("dropped", dropped);
+        assert!(copy > other && catalogue.iter().count() == 2);
+        assert!(catalogue.overlooks(other) && catalogue.has_dropped(dropped));
+        for (name, id, born_as) in [("lost", lost, lost), ("dropped", copy, dropped)] {
+            catalogue.change(name.into(), TableChange::Drop(id)).unwrap();
+            assert!(catalogue.has_dropped(id) && catalogue.dropped_keys().encloses(&id.keys()));
+            assert!(catalogue.dropped_as(TableIdentity { cluster, id: born_as }).eq([id]));
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{Applicant, MachineEntry, Roster, RunId, drain, growth};
+use crate::roster::{Applicant, MachineEntry, RecoveryNumber, Roster, RunId, drain, growth};
 use crate::{ClusterId, Format, MachineId};
 
 /// How a fork made this cluster.
@@ -23,6 +23,12 @@ impl Roster {
     /// Returns the cluster that this one's founders left.
     pub fn forked_from(&self) -> Option<ClusterId> {
         Some(self.ext.origin.as_ref()?.ancestors.first()?.0)
+    }
+
+    /// Returns how many runs of recoveries the cluster that was left is known to have had. It may have had more, of which the
+    /// survivors never heard.
+    pub fn recoveries_before_fork(&self) -> RecoveryNumber {
+        self.ext.recoveries_before_fork
     }
 
     /// Says whether a fork has begun this cluster, and has yet to end.
@@ -69,6 +75,7 @@ impl Roster {
 
     /// Returns the first roster of a new cluster, which claims an era above those of the `others`.
     ///
+    /// It has the old cluster's format, since only `upgrade finalize` checks what a newer one needs.
     /// The `members` keep their numbers, and the `spares` are empty machines. All others are missing until the fork ends.
     pub fn begin_fork(
         &self,
@@ -79,7 +86,11 @@ impl Roster {
     ) -> Result<Roster, String> {
         let mut next = self.begin_era(run, others)?;
         next.cluster = cluster;
-        next.ext.format = Format::NEWEST;
+        next.ext.format = others.iter().map(Roster::format).fold(self.format(), Format::max);
+        if self.format() >= Format::V11 && !self.is_unfinished_fork() {
+            next.ext.tables.leave(self.cluster);
+            next.ext.recoveries_before_fork = self.recoveries();
+        }
         next.ext.origin = Some(Origin { ancestors: self.line(), is_finished: false });
         next.untold.clear();
         next.recoveries.remains.forget_keepers(|_, _| true);

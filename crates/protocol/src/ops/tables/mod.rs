@@ -37,6 +37,10 @@ pub fn refusal(write: &Write, catalogue: &Catalogue) -> Option<Outcome> {
 fn listed(id: TableId, catalogue: &Catalogue) -> Result<&Table, Outcome> {
     catalogue.get(id).ok_or_else(|| match catalogue.has_dropped(id) {
         true => dropped(),
+        false if catalogue.overlooks(id) => Outcome::failed(
+            FailureKind::Invalid,
+            Reason::NoSuchTable.saying("a recovery has lost the table. Restore it, and open it again"),
+        ),
         false => Outcome::failed(FailureKind::Busy, "a machine has yet to hear of the table"),
     })
 }
