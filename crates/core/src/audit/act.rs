@@ -168,7 +168,9 @@ impl Act {
             Act::Set(Setting::Revoke(_)) => "cert-revoke",
             Act::Set(Setting::Reinstate(_)) => "cert-reinstate",
             Act::Set(Setting::Release(_)) => "release",
-            Act::Set(Setting::Table(_, TableChange::Create { .. })) => "table-create",
+            Act::Set(Setting::Table(_, TableChange::Create { .. } | TableChange::Restore { .. })) => {
+                "table-create"
+            }
             Act::Set(Setting::Table(_, TableChange::Drop(_))) => "table-drop",
             Act::Set(Setting::Table(..)) => "table-set",
             Act::Set(_) => "set",
@@ -189,6 +191,16 @@ impl Act {
             Act::Summary { name, .. } => name,
             Act::Erased(..) => ERASED,
             Act::Announced(Announcement::Restored { .. }) => RESTORED,
+        }
+    }
+
+    /// Returns what a refusal calls it, if it needs a newer format than the cluster has.
+    pub fn subject(&self) -> &'static str {
+        match self {
+            Act::Set(Setting::Table(..)) => "a table",
+            Act::Set(Setting::MaxHold(_) | Setting::Release(_)) => "a hold",
+            Act::Announced(Announcement::Purge { .. }) => "a purge",
+            _ => "this request",
         }
     }
 

@@ -486,6 +486,9 @@ impl Checkpoints {
         if let Some(held) = env.identity.witness.take_unsaved() {
             checkpoint.put(&Row::Receipts(held));
         }
+        // The first checkpoint follows the start at once, and also covers the log that may have such entries.
+        let format = env.directory_format();
+        env.audit.confine_to(format);
         env.audit.take_unsaved(|id, entry| match entry {
             Some(entry) => checkpoint.put(&Row::Audit(Cow::Borrowed(entry))),
             None => checkpoint.remove(audit_key(id)),

@@ -6,11 +6,11 @@ use rightlink_wire::{Op, Outcome, Request, Scope};
 use super::Machine;
 use super::operator::invalid;
 use crate::admin::{AdminRequest, UpgradeRequest};
-use crate::audit::{Act, Announcement, AuditEntry, RequestKey, key_of_erasure};
+use crate::audit::{Act, AuditEntry, RequestKey, key_of_erasure};
 use crate::base::deadline::Deadline;
 use crate::cluster::audit::Reach;
 use crate::ops::tables::scope::confine;
-use crate::{ClientId, codec};
+use crate::{ClientId, codec, compat};
 
 /// Only a malformed request asks for a larger act. The longest bounds, or the most depots of a retention, take under 3 KiB.
 const MAX_ACT_BYTES: usize = 8 << 10;
@@ -100,14 +100,13 @@ impl Machine {
             return Err(invalid("the request is longer than any of its kind"));
         }
         self.unless_withdrawn(asked.is_for_fork())?;
+        // The entry is stored and spread before the request is judged, and an earlier release could not start beside it.
+        if !matches!(act, Act::Upgrade(_)) {
+            self.env.roster.require(compat::format_of(&act), act.subject()).map_err(invalid)?;
+        }
         let attributed = || validity.attribution.as_ref().and_then(|attribution| attribution.command);
         let command = match self.unless_late(asked, deadline, validity.ticket)? {
-            AdminRequest::Announce { command, act } => {
-                if let Announcement::Purge { .. } = act {
-                    self.require_purges()?;
-                }
-                Some(command)
-            }
+            AdminRequest::Announce { command, .. } => Some(command),
             // Each speaks for the disk as it is then, so none is a retry of another.
             AdminRequest::Vouch | AdminRequest::VouchForRoster => None,
             // A directory can hold no entry until it is sealed, so this one step comes before its record.

@@ -99,7 +99,7 @@ impl Spread {
     ) {
         match message {
             AuditMessage::Offer(entry) => {
-                self.unconfirmed.extend(store(&entry, env).map(|batch| (batch, from, entry.id)));
+                self.unconfirmed.extend(take(&entry, env).map(|batch| (batch, from, entry.id)));
                 if self.unconfirmed.len() > Spread::MAX_UNCONFIRMED {
                     self.unconfirmed.pop_front();
                 }
@@ -117,7 +117,7 @@ impl Spread {
                 env.peers.send_to_start(from, start, Message::Audit(AuditMessage::Entries(entries)));
             }
             AuditMessage::Entries(entries) => {
-                if entries.iter().filter_map(|entry| store(entry, env)).count() == entries.len()
+                if entries.iter().filter_map(|entry| take(entry, env)).count() == entries.len()
                     && is_for_this_start
                 {
                     self.catch_up.note_answer(from, &entries, env);
@@ -141,6 +141,12 @@ impl Spread {
         }
         entries
     }
+}
+
+/// Stores another machine's entry, or passes over one that the directory [cannot hold](super::AuditTrail::confine_to).
+fn take(entry: &AuditEntry, env: &mut Env) -> Option<LogSeq> {
+    let is_too_new = crate::compat::format_of(entry) > env.directory_format();
+    if is_too_new { Some(env.audit.logged_in) } else { store(entry, env) }
 }
 
 /// Asks a machine for the buckets in which its trail differs from this one's.

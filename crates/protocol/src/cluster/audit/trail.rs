@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::fold::{self, is_below, is_summary, widened};
 use crate::audit::{Act, AuditEntry, AuditPage, EntryId};
 use crate::storage::LogSeq;
-use crate::{Start, codec};
+use crate::{Format, Start, codec, compat};
 
 /// The bound on the trail's memory, which is about 12,000 usual entries. They take a quarter of that on disk.
 /// The summary of a whole shelf does not count. It is the last record of what a certificate did, and only the authority adds shelves.
@@ -45,6 +45,8 @@ pub struct AuditTrail {
     /// The disk may have lost data, and some machine has not been [asked](super::catch_up) for its entries since.
     pub has_lost_entries: bool,
     last_tick: u64,
+    /// No entry needs a newer format.
+    format: Format,
 }
 
 #[derive(Default)]
@@ -136,6 +138,15 @@ impl AuditTrail {
         }
     }
 
+    /// Removes the entries that this format cannot hold. Releases up to `d796e2ab` made such entries for requests that they then refused.
+    pub fn confine_to(&mut self, format: Format) {
+        if self.format > format {
+            let newer = self.entries().filter(|entry| compat::format_of(entry) > format);
+            Vec::from_iter(newer.map(|entry| entry.id)).into_iter().for_each(|id| self.remove(id));
+            self.format = format;
+        }
+    }
+
     /// Hands over what has changed since the last call. An entry that is `None` was removed.
     pub fn take_unsaved(&mut self, mut save: impl FnMut(EntryId, Option<&AuditEntry>)) {
         std::mem::take(&mut self.unsaved).into_iter().for_each(|id| save(id, self.entries.get(&id)));
@@ -181,6 +192,7 @@ impl AuditTrail {
             shelf.foldable_bytes += weight(&entry);
             self.bytes += weight(&entry);
         }
+        self.format = self.format.max(compat::format_of(&entry));
         self.by_series.insert((entry.series(), id));
         self.note_change(&entry).ids.insert(id);
         self.entries.insert(id, entry);
