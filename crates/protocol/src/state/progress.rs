@@ -55,6 +55,11 @@ impl Progress {
         self.since.index.max(self.first.unwrap_or_default())
     }
 
+    /// Returns the index of a state that no fetched node is older than.
+    pub fn first_seen(&self) -> Index {
+        self.first.unwrap_or_default().min(self.oldest.map_or(self.since.index, |oldest| oldest.index))
+    }
+
     /// Returns the newest state that the copy rests on.
     pub fn newest(&self) -> Prefix {
         self.seen.iter().copied().max_by_key(|seen| seen.index).expect("it has seen its base")

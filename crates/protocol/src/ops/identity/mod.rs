@@ -3,3 +3,4 @@
 pub(crate) mod mend;
 pub(crate) mod preview;
 pub mod recover;
+pub mod unfinished_copy;

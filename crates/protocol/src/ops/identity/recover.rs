@@ -131,14 +131,19 @@ fn build(
 
 /// Puts a later `leaf` in the place of what a halted replica has of its keys.
 pub fn lay_over(leaf: &Node, nodes: &mut Nodes) {
-    for bound in leaf.fences().bounds() {
+    cut_at(leaf.fences(), nodes);
+    nodes.remove_overlapping(Level::LEAF, leaf.fences());
+    nodes.insert(leaf.clone().map_leaf(Leaf::detached));
+}
+
+/// Splits the leaves of a halted replica that reach over a bound of these `keys`.
+pub(super) fn cut_at(keys: &Fences, nodes: &mut Nodes) {
+    for bound in keys.bounds() {
         let cut = nodes.covering(Level::LEAF, Point::At(bound)).filter(|old| old.fences().low != *bound);
         if let Some((old, at)) = cut.map(|old| (old.key(), old.changed_at)) {
             split::half_split(&old, std::slice::from_ref(bound), at, nodes);
         }
     }
-    nodes.remove_overlapping(Level::LEAF, leaf.fences());
-    nodes.insert(leaf.clone().map_leaf(Leaf::detached));
 }
 
 /// Whether `request` is to revert leaves that have been repaired or reverted since the operator saw them.

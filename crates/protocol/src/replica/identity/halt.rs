@@ -188,6 +188,6 @@ impl Replica {
         if is_applied {
             self.intake.salvage(&mut self.core, env);
         }
-        is_applied
+        is_applied && self.core.stasher.is_durable()
     }
 }

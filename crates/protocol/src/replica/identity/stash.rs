@@ -6,7 +6,7 @@
 //! - The leaves that the end of a log would have changed are stashed if nobody can tell whether that was committed. The group
 //!   may have [leapt](crate::Term::after_leap) past it on an operator's word, or a recovery may have left out its conditional writes. Only an operator
 //!   can have these dropped.
-//! - So is a whole replica that is [set aside](super::set_aside).
+//! - So is a whole replica that is [set aside](super::set_aside), and what an unfinished copy has of a partition.
 //! - The leaves that left the group while the replica [lagged](super::lag) are stashed until their keys are seen to be served. An
 //!   operator hears of them only if a recovery has rebuilt those keys meanwhile.
 
@@ -22,7 +22,7 @@ use crate::ops::identity::preview;
 use crate::ops::index;
 use crate::replica::{Core, Replica};
 use crate::roster::{IndexBuild, RecoveryNumber, STASH_NUMBERS, is_stash};
-use crate::state::{GroupMeta, Leaf, Node};
+use crate::state::{Cause, GroupMeta, Leaf, Node};
 use crate::{Index, Term};
 
 /// Leaves that do not overlap, on their way to becoming a stash.
@@ -120,23 +120,36 @@ fn by_build(leaves: impl IntoIterator<Item = Node>, ledger: &GroupMeta) -> BTree
 
 impl Core {
     /// `build` must be of the same moment as the leaves. It says whether their keys in the index's range are entries or records.
-    fn stash(&mut self, mut leaves: Vec<Node>, build: IndexBuild, needs_operator: bool) {
+    fn stash(&mut self, leaves: Vec<Node>, build: IndexBuild, needs_operator: bool) {
+        self.stash_with_deletes(leaves, &[], build, needs_operator);
+    }
+
+    /// A merge takes only these `deletes` as proof that a key which the stash lacks was removed.
+    fn stash_with_deletes(
+        &mut self,
+        mut leaves: Vec<Node>,
+        deletes: &[(Fences, Revision)],
+        build: IndexBuild,
+        needs_operator: bool,
+    ) {
         let mut ledger = GroupMeta::default();
         ledger.ext.indexed.build = build;
         ledger.ext.descent.take_over(self.state.ledger.ext.descent.lineage());
+        let is_empty = |leaf: &Node| leaf.leaf().and_then(Leaf::exact_records) == Some(0);
         leaves.retain(|leaf| {
-            leaf.leaf().and_then(Leaf::exact_records) != Some(0)
+            (!is_empty(leaf) || deletes.iter().any(|(keys, _)| keys.overlaps(leaf.fences())))
                 && index::may_have_records(leaf.fences(), &ledger)
         });
-        if leaves.is_empty() {
+        if leaves.iter().all(is_empty) {
             return;
         }
+        deletes.iter().for_each(|(keys, revision)| ledger.ext.removals.note(Cause::Delete, keys, *revision));
         ledger.handoffs.pause(self.known_recovery(), 0);
         self.stasher.add(leaves, ledger, needs_operator);
     }
 
     /// Stashes these of its own leaves, until an operator has them dropped.
-    pub(super) fn stash_for_operator(&mut self, leaves: Vec<Node>) {
+    pub(crate) fn stash_for_operator(&mut self, leaves: Vec<Node>) {
         for (build, leaves) in by_build(leaves, &self.state.ledger) {
             self.stash(leaves, build, true);
         }
@@ -175,8 +188,11 @@ impl Core {
             );
             let changed =
                 after.nodes.overlapping(Level::LEAF, &Fences::all()).filter(|leaf| leaf.changed_at >= first);
+            let (all, since) = (Fences::all(), self.state.ledger.last_revision().next());
+            let noted = |cause| after.ledger.ext.removals.since(cause, &all, since);
+            let deletes = Vec::from_iter([Cause::Delete, Cause::RangeDelete].into_iter().flat_map(noted));
             for (build, leaves) in by_build(changed.cloned(), &after.ledger) {
-                self.stash(leaves, build, true);
+                self.stash_with_deletes(leaves, &deletes, build, true);
             }
         }
     }

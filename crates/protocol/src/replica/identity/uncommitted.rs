@@ -76,13 +76,14 @@ impl Replica {
     }
 
     /// Applies the rest of the log, with or without its conditional writes. If it `saves`, the leaves that the other choice would have
-    /// given become a [stash](super::stash). It returns `None` while it waits for the disk.
+    /// given become a [stash](super::stash). It returns `None` while it waits for the disk, which must have that stash before
+    /// the recovery goes on: no restart would make it again.
     pub fn settle(&mut self, word: Doubtful, saves: bool, env: &mut Env) -> Option<()> {
         self.apply_committed(env)?;
         let core = &mut self.core;
         let (committed, last) = (core.consensus.committed(), core.consensus.last());
         if committed == last.index {
-            return Some(());
+            return core.stasher.is_durable().then_some(());
         }
         match word {
             Doubtful::Drop if saves => core.stash_log_from(committed.next(), env),
@@ -114,7 +115,7 @@ impl Replica {
             apply::entry(index, if word == Doubtful::Drop { &chosen } else { &encoded }, core, None, env);
         }
         core.last_change = last_change;
-        Some(())
+        core.stasher.is_durable().then_some(())
     }
 
     /// Returns `None` unless the whole log is on the disk, so that the rest of it can be applied at once.

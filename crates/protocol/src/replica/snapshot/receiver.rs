@@ -10,7 +10,7 @@ use crate::consensus::Consensus;
 use crate::env::{Context, Env, Network};
 use crate::message::heartbeat::RejoinPhase;
 use crate::message::leaves::{Part, SnapshotMessage};
-use crate::ops::identity::recover;
+use crate::ops::identity::unfinished_copy;
 use crate::persist::LogRecord;
 use crate::replica::Core;
 use crate::replica::identity::witnesses::receipt_of_restored;
@@ -128,6 +128,8 @@ impl Intake {
 
     /// Puts the leaves of an unfinished copy in place of the older ones, once a halted replica has applied its whole log. They
     /// also stay staged, so that a restart still knows where they came from.
+    ///
+    /// A partition that the copy has not fetched whole stays as it was, and its fetched leaves are stashed.
     pub fn salvage(&mut self, core: &mut Core, env: &Context) {
         let GroupState { staged, nodes, ledger, .. } = &mut core.state;
         let (Intake::Fetching(_), Some(copy)) = (&self, staged.progress()) else { return };
@@ -135,12 +137,12 @@ impl Intake {
         if core.consensus.has_applied(copy.newest()) {
             return;
         }
-        for leaf in staged.fetched_leaves() {
-            recover::lay_over(leaf, nodes);
-            if env.format() >= crate::Format::V10 {
-                ledger.ext.descent.forget();
-            }
+        let fetched = Vec::from_iter(staged.fetched_leaves());
+        let left_out = unfinished_copy::lay_over(&fetched, copy.first_seen(), nodes);
+        if !fetched.is_empty() && env.format() >= crate::Format::V10 {
+            ledger.ext.descent.forget();
         }
+        core.stash_for_operator(left_out);
     }
 
     /// Drops the streams that have stalled, or whose source has another role now.
