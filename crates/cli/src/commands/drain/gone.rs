@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_census::Census;
-use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_census::fleet::for_each;
+use rightlink_census::{Census, Fleet};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, UpgradeRequest};
+use rightlink_protocol::{Format, MachineId};
 use rightlink_wire::{Address, node_address};
 
 use super::{Args, ask, drain, identify};
@@ -29,19 +30,46 @@ pub async fn run(target: &Target, mut census: Census, args: Args) -> Result {
             )));
         }
     }
-    if !listed.is_empty() {
+    let able = able_to_forget(&fleet, &census).await;
+    if able.is_empty() {
+        return Err(Exit::Refused.because(
+            "--gone needs a machine of a later release than these. Nothing was changed. Leave it out now, and give the same \
+             command with it after the upgrade.",
+        ));
+    }
+    let is_drain = !listed.is_empty();
+    if is_drain {
         drain(target, &census, &Args { machines: listed, ..args }).await?;
         let unseen = |error| Exit::Unknown.because(format!("the drain has finished, but then: {error}"));
         census = Census::take(&fleet).await.map_err(unseen)?;
     }
     let shards = BTreeSet::from_iter(addresses.iter().flat_map(|address| forgettable(&census, address)));
-    let up = census.up().map(|status| census.address(status.machine));
-    ask(&target.fleet_of(up.collect())?, shards.into_iter().map(AdminRequest::Forget)).await?;
+    let forgotten = ask(&target.fleet_of(able)?, shards.into_iter().map(AdminRequest::Forget)).await;
+    forgotten.map_err(|failure| match is_drain {
+        true => Exit::Unknown.because(format!(
+            "the drain has finished, but the cluster still remembers {}: {}\nRun the same command again.",
+            list(&addresses),
+            failure.message.replace("Nothing was changed.", "").trim_end()
+        )),
+        false => failure,
+    })?;
     note(format!(
         "Forgot {}. Erase any disk that is left, since nothing checks on it now.",
         list(&addresses)
     ));
     Ok(())
+}
+
+/// Returns the machines that are up, but for those whose release is too early to know the request.
+async fn able_to_forget(fleet: &Fleet, census: &Census) -> Vec<Address> {
+    let check = async |address: Address| {
+        let mut connection = fleet.connect_to_probe(&address);
+        _ = connection.call(AdminRequest::Upgrade(UpgradeRequest::Status)).await;
+        let is_too_early = connection.format().is_some_and(|it| it.reads.newest < Format::V10.number());
+        (!is_too_early).then_some(address)
+    };
+    let up = Vec::from_iter(census.up().map(|status| census.address(status.machine)));
+    for_each(up, check).await.into_iter().flatten().collect()
 }
 
 /// Returns the removed shards of the node at `address` that the roster still remembers.

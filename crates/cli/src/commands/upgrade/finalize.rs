@@ -12,7 +12,7 @@ use rightlink_protocol::admin::{AdminRequest, UpgradeRequest};
 use super::reserved;
 use super::survey::Survey;
 use crate::confirm::Consent;
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 use crate::output::{count, note};
 use crate::target::Target;
 use crate::{clocks, wait};
@@ -41,12 +41,8 @@ pub async fn run(target: &Target, fleet: &Fleet, survey: Survey, args: Args) -> 
     if survey.roster.format() < FORMAT {
         check_callers(fleet, &survey, args.shut_out_callers).await?;
     }
-    if survey.roster.format() < Format::V10 {
-        let agreement = clocks::require_agreement(&survey.roster, fleet, clocks::LONGEST_WAIT).await;
-        agreement.map_err(|failure| failure.and("Nothing was changed."))?;
-        reserved::require_vacant(target, false)
-            .await
-            .map_err(|failure| failure.and("Nothing was changed."))?;
+    if let Some(failure) = check_needs_of_format_10(target, fleet, &survey).await.into_iter().next() {
+        return Err(failure.and("Nothing was changed."));
     }
     note(format!(
         "This moves cluster {cluster}, with {}, to format {FORMAT}. Earlier releases can then neither open its \
@@ -62,6 +58,15 @@ pub async fn run(target: &Target, fleet: &Fleet, survey: Survey, args: Args) -> 
     })?;
     note(format!("Cluster {cluster} is in format {FORMAT}."));
     Ok(())
+}
+
+/// Returns what keeps a cluster of format 9 from having revisions and tables.
+pub async fn check_needs_of_format_10(target: &Target, fleet: &Fleet, survey: &Survey) -> Vec<Failure> {
+    if survey.roster.format() >= Format::V10 {
+        return Vec::new();
+    }
+    let agreement = clocks::require_agreement(&survey.roster, fleet, clocks::LONGEST_WAIT).await;
+    [agreement, reserved::require_vacant(target, false).await].into_iter().filter_map(Result::err).collect()
 }
 
 /// Lists the recent callers that the new format would refuse, and fails if there are any that may not be shut out.

@@ -38,26 +38,33 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
     let survey = Survey::take(&fleet).await?;
     match args.action {
-        Action::Status { json: true } => output::line(to_json(&survey, &obstacles(&fleet, &survey).await)),
-        Action::Status { json: false } => output::line(to_text(&survey, &obstacles(&fleet, &survey).await)),
+        Action::Status { json: true } => {
+            output::line(to_json(&survey, &obstacles(target, &fleet, &survey).await))
+        }
+        Action::Status { json: false } => {
+            output::line(to_text(&survey, &obstacles(target, &fleet, &survey).await))
+        }
         Action::Finalize(args) => finalize::run(target, &fleet, survey, args).await,
     }
 }
 
 /// Returns a sentence for each thing that `finalize` would stop at.
-async fn obstacles(fleet: &Fleet, survey: &Survey) -> Vec<String> {
+async fn obstacles(target: &Target, fleet: &Fleet, survey: &Survey) -> Vec<String> {
     let obstacles = survey.obstacles();
     if !obstacles.is_empty() || survey.roster.format() == Format::NEWEST {
         return obstacles;
     }
-    match unnamed_callers(fleet, &survey.roster).await {
+    let mut obstacles = match unnamed_callers(fleet, &survey.roster).await {
         Ok(callers) => {
             callers.iter().map(|caller| format!("It would shut out a recent caller: {caller}.")).collect()
         }
         Err(error) => {
             vec![format!("The recent callers are not known: {}.", error.reason().trim_end_matches('.'))]
         }
-    }
+    };
+    let unmet = finalize::check_needs_of_format_10(target, fleet, survey).await;
+    obstacles.extend(unmet.into_iter().map(|failure| failure.message));
+    obstacles
 }
 
 fn to_json(survey: &Survey, obstacles: &[String]) -> Value {

@@ -1,7 +1,7 @@
 //! Making sure that users have none of the keys that format 10 gives to tables and the parcel index.
 
 use bytes::Bytes;
-use rightlink_client::{Client, Error, ScanRange};
+use rightlink_client::{Client, Error, MAX_TABLE_KEY_BYTES, ScanRange};
 use rightlink_wire::{RESERVED_START, Write};
 
 use crate::failure::{Exit, Result};
@@ -15,11 +15,22 @@ pub async fn require_vacant(target: &Target, is_sealed: bool) -> Result {
     if is_sealed {
         await_earlier_puts(&client).await?;
     }
-    let range =
-        ScanRange { from: RESERVED_START.into(), ..ScanRange::default() }.limit(KEYS_NAMED as u64 + 1);
-    let (mut pages, mut keys) = (client.scan(range), Vec::new());
+    let range = ScanRange { from: RESERVED_START.into(), ..ScanRange::default() };
+    let (mut pages, mut keys, mut long) = (client.scan(range), Vec::new(), Vec::new());
     while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
-        keys.extend(rows.iter().map(|(key, _)| key.to_vec()));
+        for (key, _) in rows.iter() {
+            let named = if key.len() > MAX_TABLE_KEY_BYTES { &mut long } else { &mut keys };
+            named.extend((named.len() <= KEYS_NAMED).then(|| key.to_vec()));
+        }
+    }
+    // The commands below would delete every such record, and then import none.
+    if !long.is_empty() {
+        return Err(Exit::Refused.because(format!(
+            "format 10 gives the keys that begin with eight bytes of 0xff to tables, and the cluster has records there whose keys no \
+             table can take, since they have over {MAX_TABLE_KEY_BYTES} bytes:{}\n\
+             Store those records under other keys, delete them, and run this again.",
+            name_keys(&long)
+        )));
     }
     if keys.is_empty() {
         return Ok(());
