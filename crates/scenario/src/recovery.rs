@@ -43,10 +43,15 @@ impl Stage {
         said.contains(words).then_some(()).ok_or_else(|| Flop::Unmet(format!("status says: {said}")))
     }
 
-    /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys.
+    /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys, and
+    /// with `deletes=M` know of so many deletes.
     pub fn save_remains(&mut self, line: &mut Line<'_>) -> Result<String> {
         self.world.run_for(TIME_TO_REPORT)?;
         let keys: BTreeSet<_> = self.world.save_remains()?.into_iter().map(|(key, _)| key).collect();
+        let deletes = self.world.saved_deletes().len();
+        if line.option_or("deletes", deletes)? != deletes {
+            return Err(Flop::Unmet(format!("{deletes} deletes were saved")));
+        }
         if line.expectation() != Some(&keys.len().to_string()) {
             return Err(Flop::Unmet(format!("{} keys were saved", keys.len())));
         }

@@ -149,3 +149,24 @@ async fn assert_nothing_is_sent(newest: u32, why: &str) {
     Hello { has_checksums: true, ..Hello::new(None) }.encode_frame(&mut only_the_greeting);
     assert_eq!(machine.join().unwrap(), only_the_greeting);
 }
+
+/// Bugs 743 and 748.
+#[tokio::test]
+async fn status_lists_reserved_keys_and_nothing_advises_deleting_one_that_no_table_takes() {
+    let cluster = Cluster::of_release(release::FORMAT_9);
+    let (short, long) = ("ff".repeat(9), "ff".repeat(8) + &"61".repeat(1012));
+    let advice = || {
+        let listed = cluster.run("upgrade status --json").json()["obstacles"][0].as_str().unwrap().to_owned();
+        cluster.run("upgrade finalize --yes").fails(3, &listed);
+        listed
+    };
+    cluster.run("set parcel-index off").succeeds();
+    until("the index has let go of its keys", || {
+        cluster.run(&format!("put --hex {short} 00")).code == Some(0)
+    })
+    .await;
+    assert!(advice().contains("rightlink delete"));
+    cluster.run(&format!("put --hex {long} 00")).succeeds();
+    let advice = advice();
+    assert!(advice.contains(&long) && !advice.contains("rightlink delete"), "{advice}");
+}

@@ -57,7 +57,9 @@ impl Progress {
 
     /// Returns the index of a state that no fetched node is older than.
     pub fn first_seen(&self) -> Index {
-        self.first.unwrap_or_default().min(self.oldest.map_or(self.since.index, |oldest| oldest.index))
+        let of_last_pass = (self.previous_pass_bytes != u64::MAX).then_some(self.since.index);
+        let seen = [self.first, of_last_pass, self.oldest.map(|oldest| oldest.index)];
+        seen.into_iter().flatten().min().unwrap_or_default()
     }
 
     /// Returns the newest state that the copy rests on.

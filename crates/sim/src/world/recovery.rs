@@ -41,6 +41,8 @@ pub struct Runs {
     result: Option<Result<(), Failure>>,
     /// The records that some run has salvaged, or that the operator has saved.
     read: Vec<(Bytes, Bytes)>,
+    /// The deletes that the saved replicas knew of.
+    saved_deletes: Vec<Fences>,
     /// The keys that had no owner when some run rebuilt them.
     rebuilt: RangeSet,
     /// See [`World::withhold_word`].
@@ -269,7 +271,14 @@ impl World {
         let saved: Vec<_> = remnants.iter().flat_map(|remnant| pairs(&remnant.records)).collect();
         self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
         self.recovery.read.extend(saved.iter().cloned());
+        self.recovery
+            .saved_deletes
+            .extend(remnants.into_iter().flat_map(|it| it.ext.deletes).map(|(keys, _)| keys));
         Ok(saved)
+    }
+
+    pub fn saved_deletes(&self) -> &[Fences] {
+        &self.recovery.saved_deletes
     }
 
     /// Fails unless each value that a key was known to have at a loss has been salvaged or saved. No disk may have been
