@@ -67,7 +67,10 @@ def hidden_recovery(r):
         r.need(accept_loss(r)[1], "the recovery named no range")
         r.must_serve("D55", "after a recovery", seconds=3)
         r.fault(f"the old members restart beside an image and an {second} data disk", imaged, spoilt)
-        r.kill(*r.members - set(lost))
+        # A write that only these two had would be lost with both copies, as the fault model allows. So the third member gets it first.
+        r.kill(spoilt)
+        sleep(1)
+        r.kill(*r.members - {spoilt, *lost})
         r.reboot(imaged, spoilt)
         r.roll_back(imaged, watermark_too=True)
         r.roll_back(spoilt) if second == "old" else r.wipe(spoilt)
