@@ -16,6 +16,7 @@ mod indirect;
 mod lag;
 mod nodes;
 pub mod path;
+pub mod ranges;
 pub mod table_names;
 mod unnamed;
 pub mod words;

@@ -113,7 +113,11 @@ impl ScanKey {
 }
 
 fn show_range_with(range: &Fences, show: fn(&[u8]) -> String) -> String {
-    let low = show(&range.low);
+    // The first two dots in a row must be those between the bounds.
+    let mut low = show(&range.low).replace("..", r"\x2e\x2e");
+    if low.ends_with('.') {
+        low.replace_range(low.len() - 1.., r"\x2e");
+    }
     match range.high.key() {
         Some(high) => format!("{low}..{}", show(high)),
         None if low.is_empty() => "all keys".into(),

@@ -1,7 +1,8 @@
 """Two members are declared stopped, but are only cut off. They put and delete keys after clients have changed the same keys in the
 recovered cluster. A merge of their remains must list just those keys, and `--doubtful replace` must then give them the last writes.
 
-With `backup`, a backup of the two members is merged first. It cannot show their delete.
+With `backup`, a backup of the two members is merged first. It cannot show their delete, and must not hide it even
+once the operator has settled its own doubts (bug 742).
 """
 
 # passes
@@ -63,6 +64,8 @@ with Site() as site:
 
     if "backup" in sys.argv and (listed := merge([f"{site.dir}/backup"])) != ["both-put", "new-deleted"]:
         judge(True, f"the merge of the backup listed {listed}")
+    if "backup" in sys.argv:
+        merge([f"{site.dir}/backup"], "--doubtful", "keep")
     saved = glob.glob(f"{site.dir}/saved*/*")
     listed, merged = set(merge(saved)) - {"old-only"}, values()[:4]
     if (listed, merged) != ({"both-put", "new-deleted", "old-deleted"}, ["new side", "", "new side", "new side"]):

@@ -212,7 +212,7 @@ pub(super) fn unreadable_leaves(census: &Census) -> Option<String> {
         format!(
             "The last run of the recovery could not read {}. If the disk can be made to read again, see to that first, and \
              leave --unreadable out of the command. With it, the records there are given up if they still cannot be read. ",
-            some_ranges(ranges, ranges.len() as u64)
+            some_ranges(ranges, 0, census)
         )
     })
 }

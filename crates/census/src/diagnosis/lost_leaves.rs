@@ -101,7 +101,8 @@ impl LostLeaves {
             format!(" (the command asks what to do with the older copy on {})", addresses(census, laggards))
         });
         format!(
-            "{condition}, give up these records{kept}, and then bring back what a backup has of them with restore --merge: \
+            "{condition}, give up these records{kept}, and then bring back what a backup has of them with restore --merge and \
+             the same --hex, --from and --to: \
              `rightlink delete --hex{} --unreadable{without}{} --yes --cluster {} --cluster-id {}`",
             range_arguments(&self.keys),
             self.in_handoff.map_or(String::new(), |group| format!(" --in-handoff {group}")),

@@ -20,7 +20,6 @@ mod upgrade;
 use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanBytes;
-use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 use rightlink_protocol::{MachineId, RIVAL_HISTORIES, Symptom};
@@ -119,7 +118,7 @@ fn outages(census: &Census, stopped: &[&Group]) -> Vec<String> {
         format!(
             "{effect}. {} {cause}{}",
             if groups.len() == 1 { "It" } else { "Each" },
-            stranded_keys(&groups)
+            stranded_keys(&groups, census)
         )
     };
     distinct(&causes).into_iter().map(describe).collect()
@@ -185,7 +184,7 @@ fn seen_indirectly(IndirectView { address, refused, .. }: &IndirectView) -> Vec<
     outage.into_iter().chain([unreached]).collect()
 }
 
-fn stranded_keys(groups: &[&Group]) -> String {
+fn stranded_keys(groups: &[&Group], census: &Census) -> String {
     let (its, whose) = if groups.len() == 1 { ("its", "Its") } else { ("theirs", "Their") };
     let (mut keys, mut unnamed, mut said) = (RangeSet::default(), 0, String::new());
     for known in groups.iter().filter_map(|group| Some(&group.freshest()?.repair)) {
@@ -194,7 +193,7 @@ fn stranded_keys(groups: &[&Group]) -> String {
     }
     let ranges: Vec<_> = keys.iter().collect();
     if !ranges.is_empty() {
-        said += &format!(" {whose} keys: {}.", some_ranges(&ranges, ranges.len() as u64 + unnamed));
+        said += &format!(" {whose} keys: {}.", some_ranges(&ranges, unnamed, census));
     }
     if groups.iter().any(|group| group.freshest().is_none() && !is_roster_group(group.id)) {
         said += &format!(" No replica is up to say which keys are {its}.");
@@ -202,10 +201,11 @@ fn stranded_keys(groups: &[&Group]) -> String {
     said
 }
 
-/// Names the first few of so many ranges, and counts the rest.
-fn some_ranges(first: &[Fences], all: u64) -> String {
-    let mut named: Vec<_> = first.iter().take(RUNS_NAMED).map(ScanKey::show_range).collect();
-    let more = all - named.len() as u64;
+/// Names the first few ranges, and counts the rest together with so many `others`.
+fn some_ranges(ranges: &[Fences], others: u64, census: &Census) -> String {
+    let mut named = crate::ranges::show_all(ranges, census.roster.tables());
+    let more = others + named.len().saturating_sub(RUNS_NAMED) as u64;
+    named.truncate(RUNS_NAMED);
     named.extend((more > 0).then(|| count(more, "more range")));
     list(named)
 }

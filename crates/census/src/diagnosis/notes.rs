@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rightlink_client::ScanKey;
 use rightlink_protocol::Format;
+use rightlink_protocol::roster::Catalogue;
 use rightlink_protocol::roster::{Domain, REPLICAS, Ranges};
 use rightlink_protocol::storage::WatermarkPlace;
 
@@ -39,7 +39,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(shared)
         .chain(super::proofs::reboots_to_avoid(census))
         .chain(too_few_machines(census))
-        .chain(past_losses(census.roster.ranges_at_risk()))
+        .chain(past_losses(census.roster.ranges_at_risk(), census.roster.tables()))
         .chain(super::receipts::unproven_rollbacks(census))
         .chain(twins(census))
         .chain(super::remains::note(census))
@@ -82,7 +82,7 @@ fn no_room_for_loss(census: &Census) -> Option<String> {
 }
 
 /// Names every range that may have lost writes in each of these recoveries. The latest is given last, and named first.
-pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
+pub fn past_losses(recoveries: &[Ranges], tables: &Catalogue) -> impl Iterator<Item = String> {
     recoveries.iter().rev().enumerate().map(|(age, ranges)| {
         let recovery = if age == 0 { "the last loss" } else { "an earlier loss" };
         let caveat = if ranges.is_widened {
@@ -91,7 +91,7 @@ pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
             ""
         };
         // The list is not abridged, since the operator has to restore each range and can find them nowhere else.
-        let named = ranges.list.iter().map(ScanKey::show_range).collect::<Vec<_>>().join(", ");
+        let named = crate::ranges::show_all(&ranges.list, tables).join(", ");
         format!("When {recovery} was accepted, writes may have been lost in {named}.{caveat}")
     })
 }
@@ -137,6 +137,7 @@ fn twins(census: &Census) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use rightlink_client::ScanKey;
     use rightlink_tree::Fences;
 
     use super::*;
@@ -145,7 +146,7 @@ mod tests {
     fn every_range_at_risk_is_named() {
         let depots = (1..=40).map(|depot| [depot, depot + 1].map(|depot| ScanKey::bound(2 * depot, None)));
         let ranges = Ranges::covering(depots.map(|[low, high]| Fences::new(&low, Some(&high))).collect());
-        let said: String = past_losses(std::slice::from_ref(&ranges)).collect();
+        let said: String = past_losses(std::slice::from_ref(&ranges), &Catalogue::default()).collect();
         assert!(ranges.list.iter().all(|range| said.contains(&ScanKey::show_range(range))), "{said}");
     }
 }

@@ -460,7 +460,7 @@ fn groups_that_have_stopped_for_one_cause_share_a_line() {
         status.replicas.push(replica);
     }
     let problems = problems(&Census::new(roster, machines));
-    let keys = |low, high| ScanKey::show_range(&Fences::new(&[low], Some(&[high])));
+    let keys = |low, high| rightlink_client::ScanKey::show_range(&Fences::new(&[low], Some(&[high])));
     let shared = "23 groups (1, 2, 3, 4, 5, 6, 7, 8 and 15 more) are not serving, so requests for their keys are refused. \
                   Each has 1 of 3 replicas. Bring back m2:1 and m3:1.";
     let own = "Group 24 is not serving, so requests for its keys are refused. It has 1 of 2 replicas. Bring back m2:1.";

@@ -62,7 +62,7 @@ impl Backup {
 }
 
 /// Returns the keys of the tables of each kind that have greater numbers than this.
-fn keys_of_tables_after(number: u32) -> impl Iterator<Item = Fences> {
+pub fn keys_of_tables_after(number: u32) -> impl Iterator<Item = Fences> {
     let kinds = (0..4).map(|bits| TableKind { is_timed: bits & 2 != 0, is_atomic: bits & 1 != 0 });
     let keys = move |kind| {
         Fences::new(&TableId::new(kind, number).end(), Some(&TableId::new(kind, TableId::LAST_NUMBER).end()))

@@ -3,8 +3,9 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use rightlink_client::ScanKey;
+use rightlink_census::ranges::show_all;
 use rightlink_protocol::ClusterId;
+use rightlink_protocol::roster::Catalogue;
 use rightlink_tree::{Fences, High, Key, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -128,8 +129,9 @@ pub fn gaps_within(parts: &[Entry], keys: &Fences) -> Vec<Fences> {
 }
 
 /// Lists the keys that a partial backup leaves out, as the end of a sentence. `None` for a whole backup.
-pub fn describe_gaps(gaps: &[Fences]) -> Option<String> {
-    let lines: Vec<_> = gaps.iter().map(|gap| format!("\n  {}", ScanKey::show_range(gap))).collect();
+pub fn describe_gaps(gaps: &[Fences], tables: Option<&Tables>) -> Option<String> {
+    let shown = show_all(gaps, tables.map_or(&Catalogue::default(), |tables| &tables.catalogue));
+    let lines: Vec<_> = shown.iter().map(|gap| format!("\n  {gap}")).collect();
     (!lines.is_empty()).then(|| format!("leaves out {}:{}", count(lines.len(), "range"), lines.concat()))
 }
 

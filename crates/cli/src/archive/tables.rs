@@ -71,6 +71,12 @@ impl Manifest {
 }
 
 impl Backup {
+    /// [Describes](super::describe_gaps) some of its gaps, by the tables of its full copy.
+    pub fn describe_gaps(&self, gaps: &[Fences]) -> Option<String> {
+        let tables = self.0.iter().filter_map(|chain| chain.base.tables.as_ref());
+        super::describe_gaps(gaps, tables.max_by_key(|tables| tables.edition))
+    }
+
     /// Returns the tables as of the last point before `time`, or as of its latest.
     pub fn tables(&self, time: Option<SystemTime>, crew: &Crew) -> Result<Option<Catalogue>> {
         Ok(self.tables_at(time, crew)?.map(|tables| tables.catalogue))

@@ -374,6 +374,15 @@ impl View {
         cursor.map_or(Lineage::UNKNOWN, |cursor| cursor.lineage(&Fences::new(key, Some(&Key::after(key)))))
     }
 
+    /// Returns how many runs of recoveries its cluster had had when it read this key, if it says.
+    pub fn recoveries(&self, key: &[u8]) -> Option<u32> {
+        Some(self.stack_at(key).cursor.as_ref()?.epoch()?.recovery)
+    }
+
+    pub fn is_of_remains(&self, key: &[u8]) -> bool {
+        self.stack_at(key).is_of_remains()
+    }
+
     /// Whether it may have a write of this key from after `time`. Nothing shows when a machine's remains took their last.
     pub fn may_have_write_after(&self, time: TimeOfDay, key: &[u8]) -> bool {
         let stack = self.stack_at(key);

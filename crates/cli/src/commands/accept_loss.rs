@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::Fleet;
 use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
+use rightlink_census::ranges::show_all;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::recovery::{
@@ -105,9 +106,10 @@ impl Driver {
         Driver { procedure, began: Instant::now(), survivors: Vec::new(), has_plan: false, if_unfinished }
     }
 
-    /// Returns the newest roster that a survivor has.
+    /// Returns the newest roster that a survivor has, or a machine that the operator has named.
     async fn roster(&self, fleet: &Fleet) -> Option<Box<Roster>> {
-        let replies = fleet.probe_all(&self.survivors, &AdminRequest::Roster).await;
+        let replies =
+            fleet.probe_all(&[&self.survivors, fleet.seeds()].concat(), &AdminRequest::Roster).await;
         let rosters = replies.into_iter().filter_map(|reply| match reply {
             Ok(AdminReply::Roster(roster)) => Some(roster),
             _ => None,
@@ -151,7 +153,9 @@ impl Driver {
                 Action::Tell(progress) => {
                     self.has_plan |= matches!(progress, Progress::Planned(_) | Progress::ForkPlanned(_));
                     let roster = match progress {
-                        Progress::InDoubt(_) => self.roster(fleet).await,
+                        Progress::InDoubt(_) | Progress::AtRisk(_) | Progress::AlreadyOver(_) => {
+                            self.roster(fleet).await
+                        }
                         _ => None,
                     };
                     tell(&progress, roster.as_deref().map(Roster::tables))?;
@@ -173,6 +177,7 @@ impl Driver {
 }
 
 fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
+    let none = Catalogue::default();
     match progress {
         Progress::InDoubt(doubts) => {
             for Doubt { key, written, before } in doubts {
@@ -199,18 +204,20 @@ fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
              will be left out of the cluster. Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
             grace.as_secs()
         )),
-        Progress::AlreadyOver(recoveries) => past_losses(recoveries).for_each(note),
+        Progress::AlreadyOver(recoveries) => past_losses(recoveries, tables.unwrap_or(&none)).for_each(note),
         Progress::Planned(plan) => show_plan(plan),
         Progress::Retired { successor } => {
             note(format!("Retired for good. Group {successor} takes their keys."))
         }
         Progress::AtRisk(ranges) if ranges.is_empty() => note("They had no keys, so no write was lost."),
         Progress::AtRisk(ranges) => {
+            let ranges = show_all(ranges, tables.unwrap_or(&none));
             note(format!("Writes may have been lost in {}, and nowhere else:", count(ranges.len(), "range")));
-            ranges.iter().for_each(|range| note(format!("  {}", ScanKey::show_range(range))));
+            ranges.iter().for_each(|range| note(format!("  {range}")));
             note(
                 "Afterwards, `rightlink restore DIR --merge --from LOW --to HIGH` brings back the writes and deletes that a backup has \
-                 and one of these ranges lacks. Without those bounds it also brings back what was deleted elsewhere.",
+                 and one of these ranges lacks. Quote each bound, and leave out one that is empty. Without both, it also brings back \
+                 what was deleted elsewhere.",
             );
         }
         Progress::Unreadable(keys) => {

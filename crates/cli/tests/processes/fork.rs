@@ -10,7 +10,7 @@ fn on(cluster: &Cluster, address: &str, words: &str) -> Ran {
     cluster.run(&format!("{words} --cluster {address} --cluster-id {}", id_in(address)))
 }
 
-fn restart_to_leave(cluster: &Cluster, nodes: &[usize]) {
+pub fn restart_to_leave(cluster: &Cluster, nodes: &[usize]) {
     std::thread::scope(|scope| {
         for node in nodes {
             let words = format!("start --node {node} --leave-cluster {}", cluster.id());
@@ -31,7 +31,7 @@ async fn advised_fork(cluster: &Cluster) -> String {
 }
 
 /// Returns the address that a fork printed.
-fn new_address(ran: Ran) -> String {
+pub fn new_address(ran: Ran) -> String {
     ran.succeeds().split(['=', ' ', '\n']).nth(2).unwrap().to_owned()
 }
 
@@ -93,6 +93,12 @@ async fn the_one_survivor_of_a_secure_cluster_forks_with_two_spares_and_keeps_ev
 async fn two_sides_that_each_fork_keep_their_own_writes_although_one_was_interrupted() {
     let cluster = Cluster::up(5, "--cache-mb 8");
     cluster.run("put k original").succeeds();
+    // A side may have only the member that the put did not wait for.
+    until("every replica has it", || {
+        let report = cluster.check();
+        report["replicas_behind"] == 0 && report["replicas_unread"] == 0
+    })
+    .await;
     let mut sides = Vec::new();
     for (nodes, value) in [([0, 1], "first"), ([2, 3], "second")] {
         cluster.local.kill(&cluster.local.nodes()).unwrap();
@@ -146,6 +152,8 @@ async fn a_cluster_that_loses_half_its_machines_before_its_upgrade_is_finalized_
     let new = new_address(cluster.run(&command));
     release::assert_same_records(&on(&cluster, &new, "scan --json").succeeds(), cluster.dir());
     assert_eq!(on(&cluster, &new, "check --json").json()["ok"], true);
+    // Bug 740.
+    assert_eq!(on(&cluster, &new, "upgrade status --json").json()["format"], 9);
 }
 
 #[test]

@@ -42,6 +42,8 @@ mod interrupted_readers;
 mod keys;
 mod late_commands;
 mod late_writes;
+mod merge_model;
+mod merge_tables;
 mod merges;
 mod monitoring;
 mod naming;

@@ -64,14 +64,14 @@ async fn scatter(cluster: &Cluster, rng: &mut StdRng) {
 }
 
 /// Stops the third machine, which will be the survivor, once it has every write.
-async fn leave_behind(cluster: &Cluster) {
+pub async fn leave_behind(cluster: &Cluster) {
     cluster.at_rest(3).await;
     cluster.local.stop(&[2]).unwrap();
     until("the others serve", || cluster.run("count").code == Some(0)).await;
 }
 
 /// Takes the other two machines' disks away, and recovers from the third.
-async fn recover(cluster: &Cluster) {
+pub async fn recover(cluster: &Cluster) {
     cluster.local.kill(&[0, 1]).unwrap();
     (0..2).for_each(|node| fs::remove_dir_all(cluster.local.data_dir(node)).unwrap());
     (0..3).for_each(|node| _ = cluster.local_command(&format!("start --node {node}")).succeeds());

@@ -10,6 +10,10 @@
 //! - The survivor and the backup are on one line if they have the same [`Lineage`].
 //! - A client's write since the recovery follows the backup's if that ended before the recovery began. Otherwise the lost history may
 //!   have run on beside the new one.
+//! - An earlier recovery must not lie between the two, since the later may lack what that one lost.
+//!
+//! So a key that a backup lacks counts as deleted only if the backup is known to have had its record, or
+//! [shows the delete](Theirs::shows_delete).
 
 use rightlink_tree::Revision;
 use rightlink_wire::Lineage;
@@ -42,6 +46,8 @@ pub struct Theirs {
     pub deleted_at: Option<Revision>,
     /// It may have writes that were made after the recovery began.
     pub may_have_run_on: bool,
+    /// Its cluster may have had a recovery before it.
+    pub may_follow_loss: bool,
 }
 
 impl Theirs {
@@ -53,6 +59,15 @@ impl Theirs {
                 && revision <= rebuilt.cutoff.complete_to
         };
         self.record.or(self.deleted_at).is_some_and(|at| at < rebuilt.resumed_at && !is_covered(at))
+    }
+
+    /// Whether it knows of a delete that followed every write which the salvaged keys may have. Even the operator's word removes no
+    /// other record.
+    pub fn shows_delete(&self, rebuilt: &Rebuilt) -> bool {
+        let Cutoff { complete_to, newest, .. } = rebuilt.cutoff;
+        let has_seen_all = lost_history_in(self.complete_to, rebuilt) >= newest;
+        let is_later = |at| at > complete_to && at < rebuilt.resumed_at && (at > newest || has_seen_all);
+        self.record.is_none() && self.deleted_at.is_some_and(is_later)
     }
 }
 
@@ -110,23 +125,32 @@ pub fn judge(ours: Ours, theirs: Theirs, rebuilt: &Rebuilt) -> Later {
         _ => Later::InDoubt,
     };
     // What is from after an earlier recovery may lack a write that the other side has from before it, unless a client wrote it.
-    let is_clients =
-        theirs.record.is_some_and(|revision| !revision.is_of_salvage() && revision >= earlier_loss_below);
+    let is_before_loss = known_to < earlier_loss_below;
+    let is_clients = theirs.record.is_some_and(|revision| {
+        !revision.is_of_salvage() && (is_before_loss || revision >= earlier_loss_below)
+    });
+    // Only the last of the earlier recoveries is known, so another may lie between two states that precede it.
+    let may_span_loss = newest != Revision::NONE
+        && newest < earlier_loss_below
+        && (!is_before_loss || theirs.may_follow_loss);
     match later {
-        Later::Ours if known_to < earlier_loss_below => Later::InDoubt,
-        Later::Theirs
-            if newest != Revision::NONE
-                && (newest.next()..=known_to).contains(&earlier_loss_below)
-                && !is_clients =>
-        {
-            Later::InDoubt
-        }
+        Later::Ours if is_before_loss => Later::InDoubt,
+        Later::Theirs if may_span_loss && !is_clients => Later::InDoubt,
         later => later,
     }
 }
 
+/// Returns how far a key's history reaches once it has taken the backup's state of this `revision`. If that is of another line than the
+/// rest, no later backup can be known to have had it.
+pub fn reach_of_taken(revision: Revision, lineage: Lineage, rebuilt: &Rebuilt) -> Revision {
+    let &Rebuilt { cutoff, resumed_at, earlier_loss_below, .. } = rebuilt;
+    let was_lost_earlier = revision < earlier_loss_below && earlier_loss_below <= cutoff.newest;
+    let is_on_line = revision != Revision::NONE && is_comparable(lineage, rebuilt) && !was_lost_earlier;
+    if is_on_line { revision.min(resumed_at) } else { resumed_at }
+}
+
 /// Returns the cutoff of keys into which a backup has been merged that is `complete_to` this revision, and whose records that they now have
-/// reach the revision `taken`. It `is_settled` if none of them is left in doubt.
+/// reach the revision `taken`. It `is_settled` if they now have every put and delete that the backup's history had.
 pub fn cutoff_after(
     rebuilt: &Rebuilt,
     (lineage, complete_to): (Lineage, Revision),
@@ -134,13 +158,18 @@ pub fn cutoff_after(
     is_settled: bool,
 ) -> Cutoff {
     let (read_to, was) = (lost_history_in(complete_to, rebuilt), rebuilt.cutoff);
-    let newest = was.newest.max(taken);
-    if !is_comparable(lineage, rebuilt) {
+    let is_comparable = is_comparable(lineage, rebuilt);
+    let mut newest = was.newest.max(taken).max(if is_comparable { read_to } else { Revision::NONE });
+    // The keys now have writes from both sides of an earlier recovery, as no backup has.
+    if was.newest != Revision::NONE && (was.newest.next()..=newest).contains(&rebuilt.earlier_loss_below) {
+        newest = rebuilt.resumed_at;
+    }
+    if !is_comparable {
         return Cutoff { newest, ..was };
     }
     Cutoff {
         complete_to: if is_settled { was.complete_to.max(read_to) } else { was.complete_to },
-        newest: newest.max(read_to),
+        newest,
         lineage: if read_to.max(taken) == Revision::NONE { was.lineage } else { Some(lineage) },
     }
 }
@@ -155,7 +184,8 @@ mod tests {
 
     fn backup(record: Option<Revision>, complete_to: Revision) -> Theirs {
         let lineage = Lineage::FIRST;
-        Theirs { record, is_spared: false, complete_to, lineage, deleted_at: None, may_have_run_on: false }
+        let (is_spared, may_have_run_on, may_follow_loss) = Default::default();
+        Theirs { record, is_spared, complete_to, lineage, deleted_at: None, may_have_run_on, may_follow_loss }
     }
 
     fn salvage(complete_to: Revision, newest: Revision, earlier_loss_below: Revision) -> Rebuilt {
@@ -281,6 +311,26 @@ mod tests {
         for (record, deleted_at) in [(Some(40), None), (Some(150), None), (None, Some(40)), (None, None)] {
             assert_eq!(judge(record, deleted_at, true), Later::Ours);
         }
+    }
+
+    /// Bug 737. An earlier recovery resumed at 50.
+    #[test]
+    fn no_backup_removes_a_record_that_an_earlier_recovery_may_have_kept_from_it() {
+        let lacking = |complete_to| Theirs { may_follow_loss: true, ..backup(None, Revision(complete_to)) };
+        let after = |rebuilt: Rebuilt, complete_to, taken| {
+            let cutoff = cutoff_after(&rebuilt, (Lineage::FIRST, Revision(complete_to)), taken, false);
+            Rebuilt { cutoff, ..rebuilt }
+        };
+        let [before, since] = [20, 60].map(|at| salvage(Revision(at), Revision(at), Revision(50)));
+        assert_eq!(judge(Ours::Salvaged, lacking(70), &since), Later::Theirs);
+        let with_lost_record = after(since, 40, reach_of_taken(Revision(30), Lineage::FIRST, &since));
+        let merged_once = after(before, 70, Revision::NONE);
+        for (rebuilt, complete_to) in [(with_lost_record, 70), (before, 70), (merged_once, 70), (before, 40)]
+        {
+            assert_eq!(judge(Ours::Salvaged, lacking(complete_to), &rebuilt), Later::InDoubt);
+            assert!(!lacking(complete_to).shows_delete(&rebuilt));
+        }
+        assert_eq!(judge(Ours::Salvaged, backup(None, Revision(40)), &before), Later::Theirs);
     }
 
     #[test]

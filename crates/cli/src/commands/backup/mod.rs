@@ -110,7 +110,11 @@ pub fn run(target: &Target, args: Args) -> Result {
         if !gaps.is_empty() || needs_no_link && !continues {
             full.release(origin)?;
         }
-        require_whole(origin, &parts, &gaps)?;
+        require_whole(
+            origin,
+            &parts,
+            describe_gaps(&gaps, slot.manifest()?.and_then(|it| it.tables).as_ref()),
+        )?;
         if needs_no_link {
             reporter.require_files()?;
             reporter.report(&target.fleet()?);
@@ -147,7 +151,7 @@ pub fn run(target: &Target, args: Args) -> Result {
 fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
     let view = backup.view(&Fences::all(), None, crew)?;
     let (origin, parts) = (backup.origin(), view.verify(crew)?);
-    require_whole(origin, &parts, &backup.gaps())?;
+    require_whole(origin, &parts, backup.describe_gaps(&backup.gaps()))?;
     if let Some(fault) = backup.faults(&view, &Fences::all(), None, crew)?.first() {
         let mut last = backup.0.iter().map(|chain| Ok(chain.is_unclosed_at(&chain.link(chain.last)?)));
         let is_unclosed = last.try_fold(false, |any, is: Result<bool>| Result::Ok(any | is?))?;
@@ -167,8 +171,8 @@ fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
 }
 
 /// Fails if the backup leaves keys out, so that no script takes it for a whole one.
-fn require_whole(origin: Origin, parts: &[Entry], gaps: &[Fences]) -> Result {
-    let Some(gaps) = describe_gaps(gaps) else { return Ok(()) };
+fn require_whole(origin: Origin, parts: &[Entry], gaps: Option<String>) -> Result {
+    let Some(gaps) = gaps else { return Ok(()) };
     Err(Exit::Negative.because(format!("The {origin} is partial. It holds {}, and {gaps}", contents(parts))))
 }
 

@@ -1,21 +1,21 @@
 //! Which of the cluster's tables takes which of the backup's records. Tables go by name, and may have other numbers here.
+//!
+//! Their [identities](rightlink_protocol::roster::TableIdentity) tell a table that was restored from one that was made again.
 
 use std::collections::BTreeSet;
 
 use rightlink_client::{Client, Selection};
 use rightlink_protocol::admin::Setting;
 use rightlink_protocol::roster::{Catalogue, Roster, Table, TableChange};
-use rightlink_protocol::{Depots, Format};
-use rightlink_tree::{Fences, Key};
-use rightlink_wire::{
-    RESERVED_START, TABLE_PREFIX_BYTES, TableId, TableKind, is_reserved, ordinary_keys, reserved_keys,
-    rows_with,
-};
+use rightlink_protocol::{ClusterId, Depots, Format};
+use rightlink_tree::{Fences, Key, RangeSet};
+use rightlink_wire::{TABLE_PREFIX_BYTES, TableId, TableKind, is_reserved, reserved_keys, rows_with};
 
 use super::changes::Changes;
-use super::merge::listed_at_risk;
+use super::merge::{is_own, listed_at_risk};
+use crate::archive::faults::keys_of_tables_after;
 use crate::archive::view::View;
-use crate::archive::{Entry, Part};
+use crate::archive::{Entry, Origin, Part};
 use crate::commands::set::{self, retention};
 use crate::commands::upgrade::reserved::{KEYS_NAMED, name_keys};
 use crate::failure::{Exit, Result};
@@ -33,6 +33,12 @@ pub struct Placement<'a> {
     for_strays: Option<&'a str>,
     /// The backup's tables that are left out.
     forgone: BTreeSet<TableId>,
+    /// The backup's tables whose names a recovery has lost.
+    unnamed: Vec<Table>,
+    /// The backup's cluster, and whether that is this one or the one from which it was forked.
+    pub cluster: ClusterId,
+    pub is_own: bool,
+    keeps_identities: bool,
 }
 
 /// What some keys of the backup are.
@@ -45,20 +51,93 @@ enum Source<'a> {
 }
 
 impl<'a> Placement<'a> {
-    pub fn new(saved: Option<Catalogue>, roster: &Roster, for_strays: Option<&'a str>) -> Placement<'a> {
+    pub fn new(
+        saved: Option<Catalogue>,
+        origin: Origin,
+        roster: &Roster,
+        for_strays: Option<&'a str>,
+    ) -> Placement<'a> {
         Placement {
             saved,
             own: (roster.format() >= Format::V10).then(|| roster.tables().clone()),
             for_strays,
             forgone: BTreeSet::new(),
+            unnamed: Vec::new(),
+            cluster: origin.cluster,
+            is_own: is_own(origin, roster),
+            keeps_identities: roster.format() >= Format::V11,
         }
+    }
+
+    /// Finds the tables of which the backup has only records, since its cluster's catalogue had lost them.
+    pub fn find_unnamed(&mut self, view: &View) -> Result {
+        let overlooked = Vec::from_iter(self.saved.iter().flat_map(Catalogue::overlooked_keys));
+        let mut ids = BTreeSet::new();
+        for range in view.ranges() {
+            for keys in overlooked.iter().filter_map(|keys| keys.intersect(&range)) {
+                ids.extend(view.read(&keys)?.records().filter_map(|(key, _)| TableId::of(key)));
+            }
+        }
+        for &id in &ids {
+            let listed = self.own.as_ref().and_then(|own| own.get(id)).filter(|_| self.is_own);
+            let mut table = listed.cloned().unwrap_or_else(|| Table::unnamed(id));
+            match self.for_strays {
+                Some(name) if ids.len() == 1 => table.name = name.into(),
+                Some(name) => table.name = format!("{name}-{}", id.number()),
+                None if listed.is_some() => {}
+                None => note(format!(
+                    "The backup has records of a table whose name a recovery has lost. They go into the table `{}`, unless \
+                     --reserved-into names another.",
+                    table.name
+                )),
+            }
+            table.retention = None;
+            self.unnamed.push(table);
+        }
+        Ok(())
+    }
+
+    fn saved_tables(&self) -> impl Iterator<Item = &Table> {
+        self.saved.iter().flat_map(Catalogue::iter).chain(&self.unnamed)
+    }
+
+    /// Returns the ids under which the cluster has dropped this table of the backup's.
+    pub fn dropped_as(&self, table: &Table) -> impl Iterator<Item = TableId> {
+        let (id, identity) = (table.id, table.identity(self.cluster));
+        self.own.iter().flat_map(move |own| {
+            own.dropped_as(identity).chain(Some(id).filter(|&id| self.is_own && own.has_dropped(id)))
+        })
+    }
+
+    /// Whether the backup shows that this table of the cluster's was dropped.
+    pub fn backup_has_dropped(&self, table: &Table) -> bool {
+        self.is_own && self.saved.as_ref().is_some_and(|saved| saved.has_dropped(table.id))
+    }
+
+    /// Returns the keys of the tables that only the backup has dropped, unless one has made way for another of its name.
+    pub fn dropped_in_backup(&self) -> RangeSet {
+        let (Some(saved), Some(own), true) = (&self.saved, &self.own, self.is_own) else {
+            return RangeSet::default();
+        };
+        let mut keys = saved.dropped_keys();
+        let namesakes = self.saved_tables().filter_map(|table| Some(own.named(&table.name)?.id.keys()));
+        own.dropped_keys().iter().chain(namesakes).for_each(|range| keys.remove(&range));
+        keys
+    }
+
+    /// Returns the backup's table of one piece, and the cluster's that takes its records.
+    pub fn tables_of(&self, keys: &Fences) -> Option<(&Table, &Table)> {
+        let Source::Table(saved) = self.source(keys) else { return None };
+        Some((saved, self.own.as_ref()?.named(&saved.name)?))
     }
 
     /// Leaves out the tables that this cluster has dropped, if a recovery put their keys at risk. A drop is a later delete of them all.
     pub fn keep_drops(&mut self, keys: &Fences, roster: &Roster) {
         let at_risk = listed_at_risk(roster);
         let stays_dropped = |table: &&Table| {
-            roster.tables().has_dropped(table.id) && at_risk.overlapping(&table.id.keys()).next().is_some()
+            let is_back = |own: &Table| own.identity(roster.cluster) == table.identity(self.cluster);
+            self.dropped_as(table).any(|id| at_risk.overlapping(&id.keys()).next().is_some())
+                && !roster.tables().named(&table.name).is_some_and(is_back)
         };
         let leave_out = |Table { name, id, .. }: &Table| {
             note(format!(
@@ -71,7 +150,12 @@ impl<'a> Placement<'a> {
 
     /// Returns the keys at which a range must be cut, so that each piece has one place.
     pub fn cuts(&self) -> BTreeSet<Key> {
-        let listed = self.saved.iter().flat_map(Catalogue::iter).map(|table| table.id.keys());
+        // A piece that begins with a dropped number must not run on over those that nobody has dropped.
+        let unknown = self
+            .saved
+            .iter()
+            .flat_map(|it| it.overlooked_keys().chain(keys_of_tables_after(it.last_number())));
+        let listed = self.saved_tables().map(|table| table.id.keys()).chain(unknown);
         let dropped = self.saved.iter().flat_map(|saved| Vec::from_iter(saved.dropped_keys().iter()));
         let ranges = listed.chain(dropped).chain([reserved_keys()]);
         ranges.flat_map(|keys| Vec::from_iter(keys.bounds().cloned())).collect()
@@ -82,7 +166,9 @@ impl<'a> Placement<'a> {
             _ if !is_reserved(&keys.low) => Source::Default,
             (None, _) if self.own.is_none() => Source::Default,
             (Some(saved), Some(id)) if saved.has_dropped(id) || self.forgone.contains(&id) => Source::Dropped,
-            (Some(saved), Some(id)) => saved.get(id).map_or(Source::Stray, Source::Table),
+            (Some(_), Some(id)) => {
+                self.saved_tables().find(|it| it.id == id).map_or(Source::Stray, Source::Table)
+            }
             _ => Source::Stray,
         }
     }
@@ -105,11 +191,6 @@ impl<'a> Placement<'a> {
             (Source::Table(table), (_, Some(id))) => id.in_tree(&table.id.own_part(keys)?),
             (_, (_, Some(id))) => id.in_tree(keys),
         })
-    }
-
-    /// Whether the piece has the same keys in the cluster.
-    pub fn keeps(&self, keys: &Fences) -> bool {
-        self.place(keys).as_ref() == Some(keys)
     }
 
     /// Reads a piece that has a place, with the cluster's keys.
@@ -174,9 +255,7 @@ impl<'a> Placement<'a> {
 
     /// Returns the backup's tables that have some of these keys, oldest first.
     fn tables_among(&self, keys: &Fences) -> Vec<&Table> {
-        let mut tables = Vec::from_iter(
-            self.saved.iter().flat_map(Catalogue::iter).filter(|it| it.id.keys().overlaps(keys)),
-        );
+        let mut tables = Vec::from_iter(self.saved_tables().filter(|it| it.id.keys().overlaps(keys)));
         tables.retain(|table| !self.forgone.contains(&table.id));
         tables.sort_by_key(|table| table.id.number());
         tables
@@ -214,7 +293,13 @@ impl<'a> Placement<'a> {
     ) -> Result<Vec<String>> {
         let lacking = self.lacking(keys, parts)?;
         for (name, TableKind { is_timed, is_atomic }) in lacking.clone() {
-            let change = TableChange::Create { is_timed, is_atomic, retention: None };
+            let change = match self.saved_tables().find(|table| table.name == name) {
+                Some(table) if self.keeps_identities => {
+                    let had = Some(table.id).filter(|_| self.is_own);
+                    TableChange::Restore { identity: table.identity(self.cluster), had }
+                }
+                _ => TableChange::Create { is_timed, is_atomic, retention: None },
+            };
             let made = changes.note_setting(set::change(target, Setting::Table(name.clone(), change)).await);
             let tables = target.fleet()?.newest_roster().await?.tables().clone();
             // Another share may have made it.
@@ -236,15 +321,19 @@ impl<'a> Placement<'a> {
 
     /// Returns the cluster's keys that the backup says nothing of, which are those of its other tables.
     pub fn unsaved(&self) -> Vec<Fences> {
-        let is_saved = |name: &str| {
-            self.for_strays == Some(name) || self.saved.as_ref().is_some_and(|it| it.named(name).is_some())
-        };
+        let is_saved =
+            |name: &str| self.for_strays == Some(name) || self.saved_tables().any(|table| table.name == name);
         self.own
             .iter()
             .flat_map(Catalogue::iter)
             .filter(|own| !is_saved(&own.name))
             .map(|own| own.id.keys())
             .collect()
+    }
+
+    /// Returns the cluster's tables, with those that have been made for the backup's.
+    pub fn own_tables(&self) -> Option<&Catalogue> {
+        self.own.as_ref()
     }
 
     /// Returns a key of the cluster as a person knows it.
@@ -298,33 +387,4 @@ impl<'a> Placement<'a> {
 async fn has_scans_before(micros: u64, client: &Client) -> Result<bool> {
     let mut export = client.export(Selection { until: Some(micros), ..Selection::default() });
     Ok(export.next_page().await.map_err(|stopped| stopped.error)?.is_some())
-}
-
-/// Returns the keys of the backup that `--table`, `--from` and `--to` name, given how to read the bounds for a table.
-pub fn selected(
-    table: Option<&str>,
-    saved: Option<&Catalogue>,
-    bounds: impl FnOnce(Option<&Table>) -> Result<Option<Fences>>,
-) -> Result<Fences> {
-    let Some(name) = table.filter(|&name| name != rightlink_wire::DEFAULT_TABLE) else {
-        let has_tables = saved.is_some_and(|saved| saved.iter().next().is_some());
-        return Ok(match (bounds(None)?, table) {
-            (None, None) => Fences::all(),
-            // A recovery gives its ranges with the keys of the tree, which may reach into tables.
-            (Some(keys), None) if !has_tables || keys.bounds().any(|bound| bound[..] > *RESERVED_START) => {
-                keys
-            }
-            (keys, _) => {
-                if table.is_none() && keys.as_ref().is_some_and(|keys| keys.high.key().is_none()) {
-                    note("--from names keys of the default table. The backup's other tables are left out.");
-                }
-                keys.unwrap_or_else(Fences::all)
-                    .intersect(&ordinary_keys())
-                    .unwrap_or_else(|| Fences::new(&[], Some(&[])))
-            }
-        });
-    };
-    let missing = || Exit::BadInput.because(format!("the backup has no table `{name}` at that point."));
-    let table = saved.and_then(|saved| saved.named(name)).ok_or_else(missing)?;
-    Ok(table.id.in_tree(&bounds(Some(table))?.unwrap_or_else(Fences::all)))
 }

@@ -74,7 +74,7 @@ impl Tally {
         let doubts = format!(
             "Of {}, nothing shows whether the cluster or the backup is the later, so they are listed and left as they are. Run the \
              command again with `--doubtful keep` for the cluster's side, or `--doubtful replace` for the backup's. --from and --to \
-             limit that choice.",
+             limit that choice. No choice removes a record unless the backup shows its delete, so delete any such record yourself.",
             count(self.in_doubt, "key")
         );
         let denied =

@@ -1,16 +1,15 @@
 //! What a merge does about each key of a page.
 
 use rightlink_protocol::admin::merge::{MergePage, Rebuilt};
-use rightlink_protocol::recovery::merge::{Later, Ours, Theirs, judge, lost_history_in};
+use rightlink_protocol::recovery::merge::{Later, Ours, judge};
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, Point, RangeSet, Record, Records, Revision};
-use rightlink_wire::Lineage;
+use rightlink_tree::{Point, Revision};
+use rightlink_wire::partition_of;
 
+use super::source::{Renumbered, Source};
 use crate::archive::Stored;
 use crate::archive::removals::range_set;
-use crate::archive::view::View;
 use crate::bulk;
-use crate::failure::Result;
 use crate::wall_clock;
 
 /// The operator's word for the keys in doubt.
@@ -18,7 +17,7 @@ use crate::wall_clock;
 pub enum Choice {
     /// Leave them as the cluster has them
     Keep,
-    /// Give them the backup's records, and save the cluster's. A record is removed only if the backup shows a delete or is the newer
+    /// Give them the backup's records, and save the cluster's. A record is removed only if the backup shows its delete
     Replace,
 }
 
@@ -46,86 +45,21 @@ pub struct Step<'a> {
     pub is_changed: bool,
 }
 
-/// What one point of a backup has of a range.
-pub struct Source<'a> {
-    view: &'a View,
-    records: Records,
-    newest: Revision,
-    spared: RangeSet,
-    deletes: Vec<&'a (Fences, Revision)>,
+/// What is known of a key of which the two sides differ.
+struct Verdict {
+    later: Later,
+    /// The backup's state is no client's write since the recovery.
+    is_of_lost_history: bool,
+    /// What it means if the backup has no record.
+    absence: Absence,
 }
 
-impl<'a> Source<'a> {
-    pub fn read(view: &'a View, keys: &Fences) -> Result<Source<'a>> {
-        let ((part, spared), mut records) = (view.read_with_spared(keys)?, Records::default());
-        for Stored { key, value, revision } in part.stored() {
-            records.push(Record { key, value: Some(value), revision });
-        }
-        Ok(Source {
-            view,
-            newest: records.newest_revision(),
-            records,
-            spared,
-            deletes: view.deletes(keys).collect(),
-        })
-    }
-
-    /// Returns the first of `keys` that it has up to one revision.
-    pub fn first_alike(&self, keys: &Fences) -> Fences {
-        self.view.complete_below_in(keys).swap_remove(0).0
-    }
-
-    pub fn lineage(&self, key: &[u8]) -> Lineage {
-        self.view.lineage(key)
-    }
-
-    /// Returns what it has of a key whose record, if any, has this revision.
-    fn of(
-        &self,
-        key: &[u8],
-        record: Option<Revision>,
-        deleted_at: Option<Revision>,
-        rebuilt: &Rebuilt,
-    ) -> Theirs {
-        Theirs {
-            record,
-            is_spared: record.is_some() && self.spared.covers(Point::At(key)),
-            complete_to: self.complete_to(key, rebuilt),
-            lineage: self.lineage(key),
-            deleted_at,
-            may_have_run_on: self.view.may_have_write_after(rebuilt.began, key),
-        }
-    }
-
-    /// Returns the revision of the last delete that it knows of, for each of these ascending keys.
-    fn last_deletes(&self, keys: &[&[u8]]) -> Vec<Option<Revision>> {
-        let mut last = vec![None; keys.len()];
-        for (range, revision) in &self.deletes {
-            let first = keys.partition_point(|&key| key < &range.low[..]);
-            let among = keys[first..].iter().take_while(|key| range.contains(key)).zip(&mut last[first..]);
-            among.for_each(|(_, last)| *last = Some(*revision).max(*last));
-        }
-        last
-    }
-
-    /// Whether a key that it lacks may have been deleted at a revision that says nothing.
-    fn may_have_deleted(&self, key: &[u8], rebuilt: Option<&Rebuilt>) -> bool {
-        // Another history's revisions may have passed those of the recovery.
-        let has_outrun = |rebuilt: &Rebuilt| {
-            self.view.complete_below(key) > rebuilt.resumed_at
-                && !self.view.may_have_write_after(rebuilt.began, key)
-        };
-        self.view.may_have_deleted(key) || rebuilt.is_some_and(has_outrun)
-    }
-
-    /// Returns the revision up to which it has every write that `key` had in its lost history.
-    pub fn complete_to(&self, key: &[u8], rebuilt: &Rebuilt) -> Revision {
-        // A full copy that began before the recovery may have read these keys after it.
-        if self.newest >= rebuilt.resumed_at {
-            return Revision::NONE;
-        }
-        lost_history_in(Revision(self.view.complete_below(key).0.saturating_sub(1)), rebuilt)
-    }
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    Deleted,
+    /// The backup is further on, but need never have had the record.
+    MayBeDeleted,
+    SaysNothing,
 }
 
 pub struct Decider<'a> {
@@ -194,40 +128,85 @@ impl Decider<'_> {
         if ours == theirs.map(|record| record.value) {
             return Action::Keep;
         }
-        if theirs.is_none() && (self.undeletes || !self.is_comparable || source.view.may_lack(key)) {
+        if theirs.is_none() && (self.undeletes || !self.is_comparable || source.may_lack(key)) {
             return Action::Keep;
         }
-        let (mut may_remove, mut is_of_lost_history) = (false, false);
-        let may_be_deleted =
-            theirs.is_none() && state != Ours::Changed && source.may_have_deleted(key, rebuilt);
-        let later = match rebuilt.filter(|_| self.is_comparable) {
-            Some(rebuilt) => {
-                let other = source.of(key, theirs.map(|it| it.revision), deleted_at, rebuilt);
-                may_remove =
-                    other.complete_to > rebuilt.cutoff.complete_to || other.may_have_lost_write(rebuilt);
-                is_of_lost_history = other.record < Some(rebuilt.resumed_at);
-                match judge(state, other, rebuilt) {
-                    _ if may_be_deleted => Later::InDoubt,
-                    Later::Theirs if theirs.is_none() && !source.view.lacks_only_deleted(key) => {
-                        Later::InDoubt
-                    }
-                    later => later,
-                }
-            }
-            None if may_be_deleted => Later::InDoubt,
-            None if state == Ours::Changed => Later::Ours,
-            None if theirs.is_none() && source.view.complete_below(key) == Revision::NONE => Later::Ours,
-            None => Later::InDoubt,
+        let Verdict { later, is_of_lost_history, absence } = match source.renumbered {
+            Some(table) => self.judge_by_table((state, ours), theirs, rebuilt, table),
+            None => self.judge_by_revisions(key, state, (theirs, deleted_at), rebuilt, source),
         };
+        // A later backup may still have a later write.
+        let take = if is_of_lost_history { Action::Mend } else { Action::Write };
         match (later, self.word) {
-            (Later::Theirs, _) => Action::Mend,
+            (Later::Theirs, _) => take,
             _ if ours.is_none() && self.undeletes => Action::Write,
             (Later::InDoubt, None) => Action::List,
-            (Later::InDoubt, Some(Choice::Replace)) if theirs.is_some() || may_remove => {
-                // A later backup may still have a later write.
-                if is_of_lost_history { Action::Mend } else { Action::Write }
-            }
+            (Later::InDoubt, Some(Choice::Replace)) => match absence {
+                _ if theirs.is_some() => take,
+                Absence::Deleted => take,
+                Absence::MayBeDeleted => Action::List,
+                Absence::SaysNothing => Action::Keep,
+            },
             _ => Action::Keep,
         }
+    }
+
+    fn judge_by_revisions(
+        &self,
+        key: &[u8],
+        state: Ours,
+        (theirs, deleted_at): (Option<Stored<'_>>, Option<Revision>),
+        rebuilt: Option<&Rebuilt>,
+        source: &Source,
+    ) -> Verdict {
+        let may_be_deleted =
+            theirs.is_none() && state != Ours::Changed && source.may_have_deleted(key, rebuilt);
+        let Some(rebuilt) = rebuilt.filter(|_| self.is_comparable) else {
+            let is_ours = state == Ours::Changed || (theirs.is_none() && !source.knows_its_place(key));
+            let later = if is_ours && !may_be_deleted { Later::Ours } else { Later::InDoubt };
+            return Verdict { later, is_of_lost_history: false, absence: Absence::SaysNothing };
+        };
+        let other = source.of(key, theirs.map(|it| it.revision), deleted_at, rebuilt);
+        let later = match judge(state, other, rebuilt) {
+            _ if may_be_deleted => Later::InDoubt,
+            Later::Theirs if theirs.is_none() && !source.lacks_only_deleted(key) => Later::InDoubt,
+            later => later,
+        };
+        let is_further_on = other.complete_to > rebuilt.cutoff.complete_to;
+        // The operator's word has the rest of that write made, or undone.
+        let may_be_half = may_be_deleted && partition_of(key).is_some();
+        let absence = match state {
+            Ours::Changed if other.may_have_lost_write(rebuilt) => Absence::Deleted,
+            _ if other.shows_delete(rebuilt) => Absence::Deleted,
+            _ if may_be_half || is_further_on || other.may_have_lost_write(rebuilt) => Absence::MayBeDeleted,
+            _ => Absence::SaysNothing,
+        };
+        Verdict { later, is_of_lost_history: other.record < Some(rebuilt.resumed_at), absence }
+    }
+
+    /// Other groups gave out the revisions of another number's keys, so only what has become of the two tables can decide.
+    fn judge_by_table(
+        &self,
+        (state, ours): (Ours, Option<&[u8]>),
+        theirs: Option<Stored<'_>>,
+        rebuilt: Option<&Rebuilt>,
+        table: Renumbered,
+    ) -> Verdict {
+        // They have just what one recovery has left, and what clients have written since.
+        let as_salvaged =
+            rebuilt.filter(|it| it.cutoff.newest < it.resumed_at && it.earlier_loss_below == Revision::NONE);
+        let is_superseded = table.dropped_by.zip(as_salvaged).is_some_and(|(time, it)| time < it.began);
+        let later = match state {
+            Ours::Changed => Later::Ours,
+            _ if ours.is_none() && table.begins_empty => Later::Theirs,
+            Ours::Absent | Ours::Salvaged if is_superseded => Later::Theirs,
+            _ if theirs.is_some() || table.dropped_by.is_some() => Later::InDoubt,
+            // The record may be one that another backup of the lost table has brought.
+            Ours::Salvaged if table.replaces_lost_one && as_salvaged.is_none() => Later::InDoubt,
+            _ => Later::Ours,
+        };
+        let is_dropped = table.dropped_by.is_some() && state == Ours::Salvaged && as_salvaged.is_some();
+        let absence = if is_dropped { Absence::Deleted } else { Absence::MayBeDeleted };
+        Verdict { later, is_of_lost_history: self.is_comparable && rebuilt.is_some(), absence }
     }
 }

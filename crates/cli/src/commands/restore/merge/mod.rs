@@ -7,23 +7,27 @@
 mod decide;
 mod pages;
 mod plan;
+mod source;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
 use rightlink_client::{Client, Condition, Error, FailureKind};
-use rightlink_protocol::admin::merge::{Mending, MergePage};
-use rightlink_protocol::recovery::merge::{cutoff_after, is_comparable};
+use rightlink_protocol::admin::merge::{Cutoff, Mending, MergePage, Rebuilt};
+use rightlink_protocol::recovery::merge::{cutoff_after, is_comparable, reach_of_taken};
 use rightlink_protocol::recovery::{GroupRequest, RecoveryReply};
 use rightlink_protocol::roster::{Catalogue, Roster};
-use rightlink_tree::{Fences, High, Record, Records, Revision};
+use rightlink_tree::{Fences, High, Record, Records};
 use rightlink_wire::Fill;
 
 pub use self::decide::Choice;
-use self::decide::{Action, Decider, Source, Step};
+use self::decide::{Action, Decider, Step};
+use self::plan::Piece;
 pub use self::plan::{Plan, is_own, listed_at_risk};
+use self::source::Source;
 use super::revisions::Floor;
+use super::tables::Placement;
 use super::{Args, Restore, Tally};
 use crate::archive::layers::divide_records;
 use crate::archive::tables::Tables;
@@ -37,6 +41,7 @@ use crate::progress::Progress;
 pub struct Merge<'a> {
     restore: &'a Restore<'a>,
     plan: &'a Plan,
+    placement: &'a Placement<'a>,
     decider: Decider<'a>,
     /// The backup of the records that are given up.
     archive: Archive,
@@ -46,7 +51,7 @@ pub struct Merge<'a> {
 impl<'a> Merge<'a> {
     pub fn new(
         restore: &'a Restore<'a>,
-        plan: &'a Plan,
+        (plan, placement): (&'a Plan, &'a Placement<'a>),
         roster: &'a Roster,
         place: &Archive,
         args: &Args,
@@ -59,7 +64,7 @@ impl<'a> Merge<'a> {
             undeletes: args.undelete || !args.merge,
             roster,
         };
-        Merge { restore, plan, decider, archive, origin }
+        Merge { restore, plan, placement, decider, archive, origin }
     }
 
     /// If it cannot save records, it gives none up, and they are in doubt.
@@ -78,15 +83,19 @@ impl<'a> Merge<'a> {
             Vec::new()
         });
         let progress = Progress::begin("Merging", self.plan.pieces.len() as u64);
-        let merge = async |client: &Client, piece: &Fences| {
-            floor.raise(piece, client, crew).await?;
-            let parts = saved.iter().filter(|part| piece.encloses(&part.entry.fences));
+        let merge = async |client: &Client, piece: &Piece| {
+            floor.raise(&piece.keys, client, crew).await?;
+            let parts = saved.iter().filter(|part| piece.keys.encloses(&part.entry.fences));
             let parts = parts.map(|part| self.archive.part(part)).collect::<Result<Vec<_>>>()?;
             let tally = self.merge_piece(piece, &parts, client).await?;
             progress.advance(1, tally.written);
             Ok(tally)
         };
         Ok(crew.work(&self.plan.pieces, merge)?.into_iter().sum())
+    }
+
+    fn source(&self, piece: &Piece) -> Result<Source<'a>> {
+        Source::read(&self.restore.view, piece, self.placement, self.decider.roster)
     }
 
     /// Finishes the backup of these parts, if there are any.
@@ -112,9 +121,9 @@ impl<'a> Merge<'a> {
     }
 
     /// The outer failure is the cluster's or the backup's, and the inner one that of saving.
-    async fn save_piece(&self, piece: &Fences, client: &Client) -> Result<Result<Vec<Listed>>> {
-        let source = Source::read(&self.restore.view, piece)?;
-        let (mut listed, mut given_up, mut rest) = (Vec::new(), Records::default(), Some(piece.clone()));
+    async fn save_piece(&self, piece: &Piece, client: &Client) -> Result<Result<Vec<Listed>>> {
+        let source = self.source(piece)?;
+        let (mut listed, mut given_up, mut rest) = (Vec::new(), Records::default(), Some(piece.keys.clone()));
         while let Some(keys) = rest {
             let (page, _) = self.read(&source.first_alike(&keys), client).await?;
             for step in self.decider.steps(&page, &source, |_| true) {
@@ -137,10 +146,11 @@ impl<'a> Merge<'a> {
         Ok(Ok(listed))
     }
 
-    async fn merge_piece(&self, piece: &Fences, saved: &[Part], client: &Client) -> Result<Tally> {
-        let source = Source::read(&self.restore.view, piece)?;
+    async fn merge_piece(&self, piece: &Piece, saved: &[Part], client: &Client) -> Result<Tally> {
+        let source = self.source(piece)?;
         let saved = Vec::from_iter(saved.iter().flat_map(Part::records));
-        let (mut tally, mut rest, mut moved_at) = (Tally::default(), Some(piece.clone()), Instant::now());
+        let (mut tally, mut rest, mut moved_at) =
+            (Tally::default(), Some(piece.keys.clone()), Instant::now());
         while let Some(mut keys) = rest.take() {
             let (page, group) = self.read(&source.first_alike(&keys), client).await?;
             let steps = self.decider.steps(&page, &source, |record| saved.binary_search(&record).is_ok());
@@ -165,7 +175,7 @@ impl<'a> Merge<'a> {
                         }
                     }
                 }
-                report(batch, self.decider.roster.tables(), &mut tally)?;
+                report(batch, self.placement.own_tables(), &mut tally)?;
                 moved_at = Instant::now();
                 match keys.without(&part).next() {
                     Some(later) if !steps.is_empty() => (low, keys) = (later.low.clone(), later),
@@ -183,22 +193,11 @@ impl<'a> Merge<'a> {
         for step in batch.iter().filter(|step| step.action == Action::Mend) {
             changes.push(Record::new(step.key, step.theirs.map(|record| record.value)));
         }
-        // A record that has the same value already counts too, or an earlier one of another backup could replace it.
-        let (lineage, complete_to) = (source.lineage(&keys.low), source.complete_to(&keys.low, &was));
-        let reach = |step: &Step| {
-            let revision = step.theirs.map_or(complete_to, |record| record.revision);
-            match (
-                step.action,
-                Some(revision).filter(|&it| it != Revision::NONE && is_comparable(lineage, &was)),
-            ) {
-                (Action::List, _) => None,
-                (Action::Mend, None) => Some(was.resumed_at),
-                (_, revision) => revision.filter(|&revision| revision < was.resumed_at),
-            }
+        let cutoff = match source.renumbered {
+            // No revision orders another backup and what this one has shown of the table.
+            Some(_) => Cutoff { newest: was.resumed_at, ..was.cutoff },
+            None => self.cutoff_after(&keys.low, batch, &was, source),
         };
-        let taken = batch.iter().filter_map(reach).max().unwrap_or_default();
-        let is_settled = !self.decider.undeletes && batch.iter().all(|step| step.action != Action::List);
-        let cutoff = cutoff_after(&was, (lineage, complete_to), taken, is_settled);
         (cutoff != was.cutoff || !changes.is_empty()).then(|| Mending {
             keys: keys.clone(),
             was,
@@ -207,6 +206,25 @@ impl<'a> Merge<'a> {
             changes,
             emptied: Vec::new(),
         })
+    }
+
+    /// Returns the cutoff of the keys from `low` on, once the `batch` of their steps has been taken.
+    fn cutoff_after(&self, low: &[u8], batch: &[Step], was: &Rebuilt, source: &Source) -> Cutoff {
+        let (lineage, complete_to) = (source.lineage(low), source.complete_to(low, was));
+        let reach = |step: &Step| {
+            let revision = step.theirs.map_or(complete_to, |record| record.revision);
+            match step.action {
+                Action::List => None,
+                Action::Mend => Some(reach_of_taken(revision, lineage, was)),
+                // A record that has the same value already counts too, or an earlier one of another backup could replace it.
+                _ => Some(revision).filter(|&it| it < was.resumed_at && is_comparable(lineage, was)),
+            }
+        };
+        let taken = batch.iter().filter_map(reach).max().unwrap_or_default();
+        let is_settled = !self.decider.undeletes
+            && !source.may_hide_delete(low, was)
+            && batch.iter().all(|step| step.action != Action::List);
+        cutoff_after(was, (lineage, complete_to), taken, is_settled)
     }
 
     /// Makes the changes that count as a client's writes, so that no later merge undoes them.
@@ -274,7 +292,7 @@ fn take_batch<'a, 'b>(steps: &mut &'a [Step<'b>]) -> &'a [Step<'b>] {
 }
 
 /// Counts the steps that change nothing, and lists those that are in doubt.
-fn report(batch: &[Step], tables: &Catalogue, tally: &mut Tally) -> Result {
+fn report(batch: &[Step], tables: Option<&Catalogue>, tally: &mut Tally) -> Result {
     for &Step { key, ours, theirs, action, is_changed } in batch {
         match action {
             Action::Mend | Action::Write => {}
@@ -286,7 +304,7 @@ fn report(batch: &[Step], tables: &Catalogue, tally: &mut Tally) -> Result {
                 let side = if is_changed { "cluster, since the recovery" } else { "cluster" };
                 output::line(describe_doubt(
                     key,
-                    Some(tables),
+                    tables,
                     [(side, ours), ("backup", theirs.map(|it| it.value))],
                 ))?;
             }

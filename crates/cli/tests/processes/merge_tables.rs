@@ -1,0 +1,120 @@
+//! Merges of tables that a recovery has lost, and of the ranges that commands print.
+
+use std::fs;
+
+use tempfile::TempDir;
+
+use crate::merges::{leave_behind, recover};
+use crate::recovery::advised_command;
+use crate::support::*;
+
+fn run_all(cluster: &Cluster, commands: &[&str]) {
+    commands.iter().for_each(|words| _ = cluster.run(words).succeeds());
+}
+
+fn contents(cluster: &Cluster, table: &str) -> String {
+    Vec::from_iter(cluster.run(&format!("scan --table {table}")).succeeds().split_whitespace()).join(" ")
+}
+
+/// Bugs 738 and 739.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_table_gets_its_number_back_and_a_lost_drop_counts_as_a_delete() {
+    let (cluster, place) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    let [older, later] = ["older", "later"].map(|name| format!("{}/{name}", place.path().display()));
+    for table in ["remade", "dropped"] {
+        run_all(&cluster, &[&format!("table create {table} --key bytes")]);
+        ["a", "b"].iter().for_each(|key| run_all(&cluster, &[&format!("put --table {table} {key} old")]));
+    }
+    leave_behind(&cluster).await;
+    run_all(&cluster, &["table create lost --key bytes", "put --table lost a old", "put --table lost b old"]);
+    run_all(&cluster, &["put --table lost c old", &format!("backup {older}")]);
+    run_all(&cluster, &["put --table lost a new", "delete --table lost b", "table drop dropped --yes"]);
+    run_all(
+        &cluster,
+        &["table drop remade --yes", "table create remade --key bytes", "put --table remade a new"],
+    );
+    run_all(&cluster, &[&format!("backup {later}")]);
+    let handle = cluster.client().await.table("lost").await.unwrap();
+    recover(&cluster).await;
+    let refusal = eventually("the handle is told", async || {
+        handle.get("a").await.err().filter(|error| error.reason().contains("a recovery has lost the table"))
+    });
+    refusal.await;
+
+    run_all(
+        &cluster,
+        &[&format!("restore {older} --merge"), "delete --table lost c", "put --table dropped c since"],
+    );
+    run_all(&cluster, &[&format!("restore {later} --merge")]);
+    assert_eq!(
+        ["lost", "remade", "dropped"].map(|table| contents(&cluster, table)),
+        ["a new", "a new", "c since"]
+    );
+    assert_eq!(handle.get("a").await.unwrap().unwrap(), "new");
+}
+
+/// Bug 739.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() {
+    let (cluster, place) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    run_all(&cluster, &["table create people --key bytes", "table create readings --key timed"]);
+    leave_behind(&cluster).await;
+    let key = "k".repeat(1004);
+    run_all(&cluster, &["table create loads --key bytes", &format!("put --table loads {key} confirmed")]);
+    cluster.local.kill(&[0, 1]).unwrap();
+    fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
+    cluster.local.start(&[0, 2]).unwrap();
+    until("the loss is accepted", || {
+        advised_command(&cluster).is_some_and(|it| cluster.run(&it).code == Some(0))
+    })
+    .await;
+    cluster.local.start(&[1]).unwrap();
+    until("the remains are saved", || {
+        let status = cluster.run("status").stdout;
+        let words = status.split('`').find_map(|text| text.strip_prefix("rightlink remains "));
+        words.inspect(|words| {
+            _ = cluster.run(&format!("remains {}", words.replace("DIR", &place.path().display().to_string())))
+        });
+        status.contains("All is well") && fs::read_dir(place.path()).unwrap().next().is_some()
+    })
+    .await;
+    for folder in fs::read_dir(place.path()).unwrap() {
+        cluster
+            .run(&format!(
+                "restore {} --merge --partial --doubtful replace",
+                folder.unwrap().path().display()
+            ))
+            .succeeds();
+    }
+    assert_eq!(contents(&cluster, "recovered-3"), format!("{key} confirmed"));
+}
+
+/// Bug 725.
+#[test]
+fn printed_bounds_reach_the_tables_whatever_their_numbers_in_the_backup() {
+    let (cluster, place) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let path = place.path().display();
+    run_all(
+        &cluster,
+        &["table create loads --key bytes", "table create temps --key bytes", "put --table temps a saved"],
+    );
+    ["a", "b", "c", "d"]
+        .iter()
+        .for_each(|key| run_all(&cluster, &[&format!("put --table loads {key} saved")]));
+    run_all(
+        &cluster,
+        &[&format!("backup {path}"), "table drop loads --yes", "table create loads --key bytes"],
+    );
+    run_all(&cluster, &["delete --table temps a"]);
+    let merge = |bounds: &str| cluster.run(&format!("restore {path} --merge {bounds}"));
+    merge(r"--from \[loads]a --to \[loads]b").succeeds();
+    // These are the keys of the tree, as `status` gives them for a leaf that cannot be read.
+    let [temps, loads] = [2, 3].map(|number| format!("ffffffffffffffff8000000{number}"));
+    merge(&format!("--hex --from {loads}63 --to {loads}64")).succeeds();
+    merge(&format!("--hex --from {temps}")).fails(2, r"\[loads]..");
+    merge(r"--from \[loads]a --to \[temps]b").fails(2, "of one table");
+    merge("--from 6 --table default").succeeds();
+    assert_eq!(["loads", "temps"].map(|table| contents(&cluster, table)), ["a saved c saved", ""]);
+    merge("--from 6").succeeds();
+    assert_eq!(contents(&cluster, "temps"), "a saved");
+}
