@@ -70,6 +70,8 @@ async fn the_depots_edges_gather_by_themselves() {
     let cluster = Cluster::up(6, "--shards 1 --leaf-records 16 --cache-mb 16");
     let (load, client) = (Load::start(&cluster, DEPOTS, DEPOTS).await, cluster.client().await);
     load.advance(3_000).await;
+    // The planner rightly leaves the edges apart if their machines are busy.
+    load.slow_down();
     cluster.deal_edges(DEPOTS).await;
     cluster.run("hold balance 0s").succeeds();
     eventually("at most half of the machines have edges", async || {

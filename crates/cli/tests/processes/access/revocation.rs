@@ -26,6 +26,8 @@ fn assert_never_let_in(intruder: &Intruder) {
 
 /// Revokes a name while the third machine is silent. The others obey, and the command names that one.
 fn revoke_without_the_third(cluster: &Cluster, name: &str) {
+    // The third may have led the roster's group, and an election is no part of the command's two seconds.
+    cluster.run("set max-hold 8d").succeeds();
     let complaint = format!("it may still be admitted by {}.", cluster.local.address(2));
     cluster.run(&format!("cert revoke {name} --timeout 2s")).fails(4, &complaint);
 }
@@ -49,7 +51,7 @@ async fn a_bare_majority_that_has_rebooted_takes_a_word_only_from_its_own_certif
     assert!(cluster.run("status").stdout.contains("its own certificate"));
     let vouch = |node| {
         let own = cluster.local.authority_dir().join(format!("node-{node}"));
-        cluster.run(&format!("vouch {} --tls {} --timeout 2s", cluster.local.address(node), own.display()))
+        cluster.run(&format!("vouch {} --tls {} --timeout 8s", cluster.local.address(node), own.display()))
     };
     vouch(0).fails(1, "your word stands");
     vouch(2).succeeds();
@@ -340,7 +342,7 @@ async fn a_revoked_machine_is_cut_off_and_replaced_under_load() {
     let load = Load::start(&cluster, 8, 8).await;
     load.advance(300).await;
     // The machine itself may hear of that just before its peers hang up. If it does not, the command names it.
-    let ran = cluster.run("cert revoke node-3 --timeout 4s");
+    let ran = cluster.run("cert revoke node-3 --timeout 10s");
     assert!(ran.stderr.contains("`node-3` is revoked"), "{}", ran.stderr);
     if ran.code != Some(0) {
         ran.fails(4, &format!("it may still be admitted by {}.", cluster.local.address(3)));

@@ -39,6 +39,7 @@ pub struct Load {
 struct Progress {
     acknowledged: AtomicU64,
     is_over: AtomicBool,
+    is_slow: AtomicBool,
 }
 
 impl Load {
@@ -55,6 +56,11 @@ impl Load {
             tokio::spawn(scanner(client.clone(), 1 + i % depots, progress.clone()))
         };
         Load { scanners: (0..scanners).zip(clients.iter().cycle()).map(start).collect(), progress }
+    }
+
+    /// Has each scanner pause between its scans from now on, so that the load is light on any computer.
+    pub fn slow_down(&self) {
+        self.progress.is_slow.store(true, Relaxed);
     }
 
     /// Waits until so many more inserts are acknowledged.
@@ -81,6 +87,9 @@ impl Load {
 async fn scanner(client: Client, depot: u32, progress: Arc<Progress>) -> Records {
     let mut mine = Records::new();
     while !progress.is_over.load(Relaxed) {
+        if progress.is_slow.load(Relaxed) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
         let key = key(depot);
         client.put(key.clone(), value_of(&key)).await.unwrap();
         progress.acknowledged.fetch_add(1, Relaxed);
