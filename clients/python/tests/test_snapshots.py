@@ -92,6 +92,20 @@ def test_a_consistent_export_is_of_one_moment_and_leaves_no_snapshot(cluster: Cl
         until("an export that is dropped releases its snapshot", lambda: cluster.run("snapshot", "list") == "")
 
 
+def test_a_client_that_is_closed_releases_the_snapshot_of_an_unfinished_export(cluster: Cluster) -> None:
+    with cluster.client() as client:
+        stored(client, 1)
+        next(unfinished := client.export(consistent=True))
+    until("the snapshot is released", lambda: cluster.run("snapshot", "list") == "")
+    del unfinished
+
+
+def test_a_feed_is_refused_at_a_snapshot(client: Client) -> None:
+    snapshot = client.open_snapshot(Key(9), Key(10), keep=60)
+    with pytest.raises(Invalid, match="reads the present"):
+        list(client.at(snapshot).changes(Key(9), Key(10)))
+
+
 def test_grpc_opens_a_snapshot_and_reads_at_it_through_any_machine(shared: Cluster, client: Client) -> None:
     records, now = stored(client, 5), plain(shared.addresses[0])
     keys: dict[str, Any] = {"start": Key(5), "end": Key(6)}

@@ -225,3 +225,71 @@ fn snapshots_begin_with_format_10() {
     cluster.run("delete --from 0 --yes").succeeds();
     assert_eq!(cluster.run(&format!("scan --snapshot {id}")).succeeds(), before);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshots_and_holds_are_ended_only_by_their_owners_and_admins() {
+    let cluster = Cluster::up(1, "--secure");
+    import_scans(&cluster, "v");
+    let authority = cluster.local.authority_dir();
+    let issue = |name: &str, role: &str| {
+        let dir =
+            cluster.run(&format!("cert issue {name} --role {role} --dir {}", authority.display())).succeeds();
+        std::path::PathBuf::from(dir.trim())
+    };
+    let [belt, gate] = ["belt", "gate"].map(|name| format!("--tls {}", issue(name, "scanner:1,3").display()));
+    let proxy = cluster.proxy(0, Some(&issue("hub", "proxy --host 127.0.0.1"))).await;
+    for way in [String::new(), format!("--cluster {}@{}", cluster.id(), proxy.address())] {
+        assert_eq!(cluster.run(&format!("count --depots 1,3 --consistent {belt} {way}")).succeeds(), "200\n");
+        for ender in [format!("{belt} {way}"), belt.clone(), String::new()] {
+            let id = open(&cluster, &format!("--from 1 --to 2 {belt} {way}"));
+            let release = format!("snapshot release {id} --from 1 --to 2");
+            cluster.run(&format!("{release} {gate} {way}")).fails(3, "only the caller that has opened");
+            cluster.run(&format!("{release} {ender}")).succeeds();
+        }
+    }
+
+    let mut clients = Vec::new();
+    for name in ["nightly", "weekly"] {
+        let tls = Some(rightlink_client::Credentials::load(&issue(name, "backup")).unwrap());
+        let address = [format!("{}@{}", cluster.id(), cluster.local.address(0))];
+        let options = rightlink_client::Options {
+            tls,
+            timeout: std::time::Duration::from_secs(60),
+            ..Default::default()
+        };
+        clients.push(rightlink_client::Client::connect(&address, options).await.unwrap());
+    }
+    let start = rightlink_client::Revision::NONE;
+    let place = Some(rightlink_protocol::roster::Place { unseen: start, aim: start });
+    clients[0].place_hold("mine", place).await.unwrap();
+    until("the hold is listed", || cluster.run("status --json").json()["holds"][0]["name"] == "mine").await;
+    assert!(clients[1].place_hold("mine", None).await.unwrap_err().reason().contains("another caller's"));
+    clients[0].place_hold("mine", None).await.unwrap();
+    let trail = cluster.run("audit").succeeds();
+    assert!(trail.lines().any(|line| line.contains("nightly") && line.contains("release")), "{trail}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_consistent_read_that_is_dropped_or_interrupted_leaves_no_snapshot() {
+    let cluster = Cluster::up(1, "");
+    let client = cluster.client().await;
+    put_all(&client, &(0..100).map(|n| (format!("k{n}").into(), vec![b'v'; 60_000].into())).collect()).await;
+    let listed = || cluster.run("snapshot list --json").succeeds().lines().count();
+    for _ in 0..10 {
+        // Its first poll sends the opening, and it is dropped before its second.
+        let keys = Fences::all();
+        tokio::select! {
+            biased;
+            _ = client.at_own_snapshot(&keys) => {}
+            () = async { std::thread::sleep(std::time::Duration::from_millis(20)) } => {}
+        }
+    }
+    until("no snapshot is open", || listed() == 0).await;
+
+    // Nothing reads its output, so it cannot end by itself.
+    let mut scan = cluster.command("scan --consistent").stdout(std::process::Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(scan.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    std::process::Command::new("kill").arg(scan.id().to_string()).status().unwrap();
+    scan.wait().unwrap();
+    until("the scan's snapshot is released", || listed() == 0).await;
+}

@@ -1,6 +1,7 @@
 //! A client that opens snapshots, reads at them and releases them, while the workload and the faults go on.
 //!
-//! The history judges what it is told. This judges what it is refused: a snapshot may be too old only for a cause.
+//! The history judges what it is told. This judges what it is refused: a snapshot may be too old only for a cause,
+//! even if it lasts only by a keep. None may outlive its release, and in a healed cluster none may have a gap.
 
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use crate::{Broken, Violation};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const LONG: Duration = Duration::from_secs(3600);
+/// Some snapshots are opened for only this long, and then kept through other keys than their own.
+const BRIEF: Duration = Duration::from_secs(2);
 const MOST_OPEN: usize = 4;
 const MOST_CALLS: usize = 4;
 const ONE_SEED_IN: u8 = 8;
@@ -54,6 +57,10 @@ pub struct SnapshotReader {
     client: ClientNo,
     rng: Rng,
     open: Vec<Open>,
+    /// Those whose release has succeeded.
+    released: Vec<Snapshot>,
+    /// Those whose release it has asked for.
+    releasing: Vec<Snapshot>,
     calls: Vec<(Ticket, Time)>,
     /// Keys that it has seen, from which it draws those of lookups and bounds.
     keys: Vec<Bytes>,
@@ -77,6 +84,8 @@ impl SnapshotReader {
             client,
             rng,
             open,
+            released: Vec::new(),
+            releasing: Vec::new(),
             calls,
             keys,
             next_opening,
@@ -101,10 +110,10 @@ impl SnapshotReader {
             if self.open.len() >= MOST_OPEN {
                 let released = self.rng.usize(1..self.open.len());
                 self.submit(release(&self.open[released].snapshot), world);
-                self.open.remove(released);
+                self.releasing.push(self.open.remove(released).snapshot);
             }
             let keys = if self.rng.u8(..4) == 0 { self.draw_range() } else { Fences::all() };
-            let keep = pick(&[LONG, LONG, LONG, Duration::from_millis(300)], &mut self.rng);
+            let keep = pick(&[LONG, LONG, BRIEF, Duration::from_millis(300)], &mut self.rng);
             self.submit(Op::Snapshots(Box::new(Snapshots::of(&keys, SnapshotWish::Open(keep)))), world);
         } else if self.calls.len() < MOST_CALLS && !self.open.is_empty() && self.rng.u8(..4) == 0 {
             let read = self.draw_read();
@@ -135,7 +144,20 @@ impl SnapshotReader {
             }
         }
         let list = Op::Snapshots(Box::new(Snapshots::of(&Fences::all(), SnapshotWish::List)));
+        let opening = Op::Snapshots(Box::new(Snapshots::of(&Fences::all(), SnapshotWish::Open(LONG))));
+        if let Ok(Outcome::Snapshots(opened)) = world.call(self.client, opening, TIMEOUT)?.result
+            && !opened[0].snapshot.gaps.is_empty()
+            && !self.is_beyond_judging(&opened[0].snapshot, world)
+        {
+            return Err(Broken::Progress.by(format!("in a healed cluster, {opened:?} has a gap")));
+        }
         if let Ok(Outcome::Snapshots(all)) = world.call(self.client, list, TIMEOUT)?.result {
+            let is_listed = |released: &&Snapshot| all.iter().any(|open| open.snapshot.id == released.id);
+            if let Some(released) = self.released.iter().find(is_listed)
+                && !self.is_beyond_judging(released, world)
+            {
+                return Err(Broken::Progress.by(format!("{released:?} has outlived its release")));
+            }
             for open in all {
                 world.call(
                     self.client,
@@ -174,14 +196,31 @@ impl SnapshotReader {
         at(snapshot.id, op, wants_differences)
     }
 
-    /// Returns the request for the next page, if there is one.
+    /// Returns the request that follows, such as for the next page.
     fn handle(&mut self, ended: Ended, began: Time, world: &World) -> Result<Option<Op>, Violation> {
         match (ended.op, ended.result) {
             (Op::Snapshots(request), Ok(Outcome::Snapshots(opened))) => {
-                if let (SnapshotWish::Open(keep), [open]) = (request.wish, &opened[..]) {
-                    // The cluster's clock may run fast, and leaps when machines start.
-                    let safe_until = if keep == LONG { began + keep / 4 } else { began };
-                    self.open.push(Open { snapshot: open.snapshot.clone(), safe_until });
+                let [open] = &opened[..] else { return Ok(None) };
+                // The cluster's clock may run fast, and leaps when machines start.
+                let safe_until = |keep| if keep == LONG { began + keep / 4 } else { began };
+                match request.wish {
+                    SnapshotWish::Open(keep) => {
+                        self.open
+                            .push(Open { snapshot: open.snapshot.clone(), safe_until: safe_until(keep) });
+                        if keep == BRIEF {
+                            let keeping =
+                                Snapshots::of(&self.draw_range(), SnapshotWish::Keep(open.snapshot.id, LONG));
+                            return Ok(Some(Op::Snapshots(Box::new(keeping))));
+                        }
+                    }
+                    SnapshotWish::Keep(id, Duration::ZERO) => {
+                        self.released.extend(self.releasing.extract_if(.., |snapshot| snapshot.id == id))
+                    }
+                    SnapshotWish::Keep(id, keep) => {
+                        let kept = self.open.iter_mut().filter(|open| open.snapshot.id == id);
+                        kept.for_each(|open| open.safe_until = safe_until(keep));
+                    }
+                    _ => {}
                 }
             }
             (Op::AtSnapshot(mut read), Ok(outcome)) => match (&mut read.op, outcome) {
@@ -217,9 +256,13 @@ impl SnapshotReader {
     }
 
     fn has_cause_to_refuse(&self, snapshot: &Snapshot, world: &World) -> bool {
+        self.is_beyond_judging(snapshot, world)
+            || world.coverage().reached.contains_key(&Moment::HistoryGivenUp)
+    }
+
+    fn is_beyond_judging(&self, snapshot: &Snapshot, world: &World) -> bool {
         let roster = world.roster();
         self.is_lenient
-            || world.coverage().reached.contains_key(&Moment::HistoryGivenUp)
             || world.exceeds_fault_model()
             || (snapshot.epoch.cluster, snapshot.epoch.recovery)
                 != (roster.cluster.0, u16::from(roster.recoveries()).into())

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminRequest, Move};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Move, Purge, PurgeProgress};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Party, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Party, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::{
     AtSnapshot, FailureKind, Nonce, Op, OpenSnapshot, Outcome, Requester, Snapshot, SnapshotId,
@@ -379,6 +379,109 @@ fn a_caller_that_opens_snapshots_without_pause_keeps_nobody_from_opening_one() -
         }
         stage.world.wait(own)?.result.expect("it opens");
         assert!(stage.world.now() - began < SECOND);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leaf_that_changes_and_moves_while_a_snapshot_is_being_opened_can_be_read_at_it() -> Result {
+    let mut stage = Stage::new(1)?;
+    let is_elsewhere =
+        |id: &MachineId| ![FIRST_GROUP, stage.far].iter().any(|&group| stage.members(group).contains(id));
+    let opener = stage.world.machines().into_iter().find(is_elsewhere).expect("seven machines have one more");
+    let giver = Party::Machine(stage.world.leader_of(FIRST_GROUP).unwrap());
+    stage.world.inject(Fault::Distance(Party::Machine(opener), giver, SECOND / 10))?;
+    let client = stage.world.add_client(ClientKind::Simple(opener));
+    let opening = Op::Snapshots(Box::new(Snapshots::of(&Fences::all(), SnapshotWish::Open(HOUR))));
+    let ticket = stage.world.submit(client, opening, 10 * SECOND);
+    // The far group has the pin, and the first has yet to get it. That one passes its revision, and gives a changed leaf away.
+    stage.world.run_for(SECOND * 12 / 100)?;
+    for _ in 0..2 {
+        let id = stage.open(&only(0), HOUR, 0)?.id;
+        stage.count(Snapshots::of(&only(0), release(id)))?;
+    }
+    stage.put(0)?;
+    stage.begin_move(0, stage.far);
+    assert!(!stage.world.has_ended(ticket), "the opening was not overtaken");
+    let Ok(Outcome::Snapshots(opened)) = stage.world.wait(ticket)?.result else { panic!("it does not open") };
+    assert!(stage.can_read(opened[0].snapshot.id, 0)?);
+    Ok(())
+}
+
+#[test]
+fn a_leaf_with_a_large_past_splits_and_gives_up_no_snapshot() -> Result {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let (mut stage, mut ids) = (Stage { world, client, far: FIRST_GROUP }, Vec::new());
+    for round in 0..160 {
+        for number in 0..4 {
+            let value = vec![round; 60_000].into();
+            stage.write(Write::Put { key: key(number), value })?;
+        }
+        ids.push(stage.open(&Fences::all(), HOUR, 0)?.id);
+        stage.world.run_for(SECOND / 5)?;
+    }
+    stage.world.run_for(5 * SECOND)?;
+    assert!(stage.can_read(ids[0], 0)? && stage.can_read(ids[0], 3)?);
+    Ok(())
+}
+
+#[test]
+fn reads_that_fail_for_a_moment_cost_a_snapshot_no_history() -> Result {
+    let mut stage = Stage::new(1)?;
+    let id = stage.open(&Fences::all(), HOUR, 0)?.id;
+    stage.put(0)?;
+    stage.world.run_for(15 * SECOND)?;
+    // A restart empties the cache, and begins a scrub.
+    for machine in stage.members(FIRST_GROUP) {
+        stage.world.inject(Fault::Crash(machine, Crash::Kill))?;
+        stage.world.inject(Fault::Disk(machine, DiskHealth::FailingReads))?;
+        stage.world.inject(Fault::Restart(machine))?;
+    }
+    stage.world.run_for(3 * SECOND)?;
+    stage.world.heal();
+    stage.world.run_for(3 * SECOND)?;
+    assert!(stage.can_read(id, 0)?);
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_keeps_no_history_for_other_keys() -> Result {
+    let mut stage = Stage::new(1)?;
+    stage.open(&only(0), HOUR, 0)?;
+    stage.write(Write::Put { key: key(12), value: "not of the snapshot".into() })?;
+    stage.open(&only(0), HOUR, 0)?;
+    for _ in 0..2 {
+        stage.put(12)?;
+        stage.world.run_for(30 * SECOND)?;
+    }
+    assert!(!stage.world.has_bytes(b"not of the snapshot")[0]);
+    Ok(())
+}
+
+#[test]
+fn a_snapshot_that_is_opened_after_a_purge_keeps_its_history() -> Result {
+    // The command may also be interrupted after its first round.
+    for rounds in [&[false, true][..], &[false]] {
+        let mut stage = Stage::new(1)?;
+        stage.write(Write::Delete { key: key(0) })?;
+        stage.world.run_for(SECOND)?;
+        for &wipes in rounds {
+            let purge = AdminRequest::Purge(Purge { id: 1, keys: vec![only(0)], applied: Vec::new(), wipes });
+            for machine in stage.world.machines() {
+                while !matches!(
+                    stage.world.ask(machine, &purge)?,
+                    Some(AdminReply::Purge(PurgeProgress::Done { .. }))
+                ) {
+                    stage.world.run_for(SECOND / 10)?;
+                }
+            }
+        }
+        let id = stage.open(&Fences::all(), HOUR, 0)?.id;
+        stage.put(1)?;
+        stage.world.run_for(2 * SECOND)?;
+        assert!(stage.can_read(id, 1)?);
     }
     Ok(())
 }

@@ -14,7 +14,8 @@ use crate::{Format, planted};
 pub fn confine(op: &mut Op, scope: &Scope, roster: &Roster) -> Option<Outcome> {
     let keys = op.declaration().keys;
     match scope {
-        Scope::Default | Scope::Table(_) if op.is_feed_at_snapshot() => Some(Outcome::failed(
+        // The name may have been another table's at the snapshot.
+        Scope::Table(_) if op.is_feed_at_snapshot() => Some(Outcome::failed(
             FailureKind::Invalid,
             "a feed reads the present, and cannot be made at a snapshot",
         )),

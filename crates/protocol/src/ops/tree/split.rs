@@ -123,6 +123,14 @@ impl Splitter {
     pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
         self.proposed
             .retain(|key, version| nodes.get(key).is_some_and(|node| node.header.version == *version));
+        if let Some(cut) = nodes.wanted_cut.take()
+            && let Some(leaf) = nodes.serving(Level::LEAF, Point::At(&cut))
+            && leaf.has_large_past()
+            && leaf.fences().low != cut
+            && self.proposed.insert(leaf.key(), leaf.header.version).is_none()
+        {
+            proposals.push(&Command::Cut(cut));
+        }
         for key in std::mem::take(&mut self.reading) {
             if nodes.is_overfull(&key) {
                 self.examine(key, nodes, proposals, env);

@@ -33,6 +33,8 @@ pub struct PastSweep {
     /// Bytes that were asked for and that no tick has paid for yet.
     owed_bytes: usize,
     has_found_work: bool,
+    /// A leaf whose past is so large that it should split.
+    oversized: Option<NodeKey>,
     /// The greatest revision of any pin so far.
     latest_pin: Option<Revision>,
     /// The revisions by which that has lately risen, each with its time. Pins from the first of them on are recent.
@@ -45,6 +47,7 @@ impl PastSweep {
     pub fn tick(&mut self, state: &mut GroupState, env: &mut Env) {
         self.owed_bytes = self.owed_bytes.saturating_sub(BYTES_A_TICK);
         self.reading.retain(|key| matches!(thin(key, state, env), Err(Unread::Reading(_))));
+        self.oversized.take_if(|key| !matches!(ask_for_split(key, state, env), Err(Unread::Reading(_))));
         self.note_leaps(state, env.now);
         self.damaged_since.retain(|key, _| {
             state.nodes.get(key).is_some_and(|node| node.ext.past.is_damaged(&env.storage.pages))
@@ -66,6 +69,9 @@ impl PastSweep {
         for key in stretch {
             let node = state.nodes.get(&key).expect("the index is exact");
             let past = &node.ext.past;
+            if self.oversized.is_none() && node.has_large_past() {
+                self.oversized = Some(key.clone());
+            }
             let is_lost = past.is_damaged(&env.storage.pages)
                 && env.now - *self.damaged_since.entry(key.clone()).or_insert(env.now) >= TIME_TO_MEND;
             let is_recent = |pin: &Pin| {
@@ -119,5 +125,12 @@ fn thin(key: &NodeKey, state: &mut GroupState, env: &mut Env) -> Result<(), Unre
     let thinned = node.thinned_past(&mut env.storage.pages)?;
     env.moments |= Moment::HistoryThinned;
     state.nodes.set_past(key, thinned);
+    Ok(())
+}
+
+/// Tells the replica's splitter, if it leads, where to cut a leaf with a large past.
+fn ask_for_split(key: &NodeKey, state: &mut GroupState, env: &mut Env) -> Result<(), Unread> {
+    let node = state.nodes.get(key).filter(|node| node.has_large_past());
+    state.nodes.wanted_cut = node.map_or(Ok(None), |node| node.middle_of_past(&mut env.storage.pages))?;
     Ok(())
 }

@@ -56,6 +56,8 @@ pub struct Nodes {
     moments: Moments,
     /// Whether this replica's disk is full. That decides how the parts of a leaf are stored, and never what they hold.
     pub is_disk_full: bool,
+    /// Where this replica would have a leaf split, whose past has grown large.
+    pub wanted_cut: Option<Key>,
     /// Whether its machine is short of memory, which does the same for a segment.
     pub is_memory_short: bool,
 }
@@ -139,6 +141,7 @@ impl Nodes {
             opened: PagePart::whole(Arc::default()),
             moments: Moments::new(),
             is_disk_full: false,
+            wanted_cut: None,
             is_memory_short: false,
         }
     }

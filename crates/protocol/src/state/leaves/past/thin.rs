@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rightlink_tree::{Record, Records, Revision};
+use rightlink_tree::{Key, Record, Records, Revision};
 
 use super::read::union;
 use super::{History, Layer, Past, Stored};
@@ -16,7 +16,9 @@ use crate::storage::PageId;
 const SPARE_LAYERS: usize = 4;
 /// Or when it has more whole layers than this, each of which a read at an older snapshot must go through.
 const MOST_WHOLE_LAYERS: usize = 2;
-/// A node moves in one piece with its past. Beyond this size, its oldest snapshot is given up.
+/// A node moves in one piece with its past. So it is split once that has the first size, and should it reach the second all the same,
+/// its oldest snapshot is given up. The past of one key stays below that, since a group has only so many pins.
+const SPLIT_BYTES: usize = 12 << 20;
 const MOST_BYTES: usize = 32 << 20;
 
 impl Past {
@@ -110,6 +112,22 @@ impl Node {
             || whole().any(is_left_behind)
             || layers.len() > SPARE_LAYERS + BTreeSet::from_iter(layers.iter().map(|layer| layer.until)).len()
             || self.ext.past.bytes() > MOST_BYTES
+    }
+
+    pub fn has_large_past(&self) -> bool {
+        self.ext.past.bytes() > SPLIT_BYTES
+    }
+
+    /// Returns the key that halves the largest layer of its past, unless that has only one.
+    pub fn middle_of_past(&self, pages: &mut Pages) -> Result<Option<Key>, Unread> {
+        let Some(largest) = self.ext.past.layers().iter().max_by_key(|layer| layer.records.bytes()) else {
+            return Ok(None);
+        };
+        pages.request_in_background(largest.records.leaf().into_iter().flat_map(Leaf::pages))?;
+        let records = records_of(&largest.records, pages);
+        let mut own = records.within(&largest.keys);
+        let half = own.len() / 2;
+        Ok(own.nth(half).filter(|_| half > 0).map(|record| record.key.into()))
     }
 
     /// Returns the pages that are needed to compare its past with its records.

@@ -1,6 +1,6 @@
 """A snapshot's only leaf moves to another group, and the snapshot is then released by its keys. It must no longer be listed."""
 
-# fails sometimes
+# passes
 
 import json
 import time
