@@ -293,7 +293,12 @@ impl Mirror {
         sent_at: Time,
         world: &mut World,
     ) -> Result<(), Violation> {
-        self.keeper.apply(page);
+        // Beyond the default table, a cluster that has tables does not say why records have gone.
+        let unexplained = (page.removals.is_none() && rightlink_wire::is_reserved(&asked.low)).then(|| {
+            let removals = rightlink_wire::Removals { replaces_only_deleted: true, ..Default::default() };
+            ChangePage { removals: Some(removals), ..page.clone() }
+        });
+        self.keeper.apply(unexplained.as_ref().unwrap_or(page));
         self.copy.apply(page).map_err(|problem| Broken::History.by(problem))?;
         self.tally.records += page.records.len();
         // Beyond the default table there is one empty page, which no group is asked for.
