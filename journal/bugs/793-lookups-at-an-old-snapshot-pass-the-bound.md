@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** A read goes through the layers from the nearest on, and waits for four at a time, so what has been read passes into the bounded cache. A lookup stops at the first layer that has its key.
 
+That was enough for the case above, but not for its kind. Scans and lookups of absent keys need every layer, and took a node to 484 MiB, since the cache is slow to drop what each try uses again. So the cache also keeps each part without the values that are too new for the snapshot, and later tries use only that.
+
 **Cost.** A scan at a snapshot that lies under many later ones waits for the disk once for every four layers.
 
-**Test.** `a_lookup_reads_only_the_layers_up_to_the_first_that_has_its_key` in `state/leaves/past/read.rs`.
+**Tests.** Those in `state/leaves/past/read.rs`.

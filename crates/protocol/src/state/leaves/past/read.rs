@@ -3,10 +3,15 @@
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, Key, Point, Record, Records, Revision};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Past, Stored};
+use super::{Layer, Past, Stored};
+use crate::base::codec;
 use crate::base::planted::planted;
 use crate::persist::{Cache, Pages, Unread};
+use crate::state::Leaf;
+use crate::storage::PageId;
 use crate::storage::segment::{PagePart, ReadAhead, Share};
 
 /// The most that a scan has read of a layer before it comes to it.
@@ -45,9 +50,7 @@ impl Past {
                 sources.extend(layer.records.unsaved().cloned());
                 continue;
             };
-            let (records, bytes) = (leaf.size().records, leaf.size().bytes);
-            let share = Share { records: rows.min(records * AHEAD_BYTES / bytes.max(1)), of: records };
-            match leaf.read_part(&layer.keys, point, ReadAhead { share, until: None }, pages, cache) {
+            match layer.read_part(leaf, revision, point, rows, pages, cache) {
                 Ok(part) => {
                     narrow(&part.fences);
                     // A key has one record at a time, so a layer that lasts longer has none of this key's that is older.
@@ -70,6 +73,47 @@ impl Past {
     }
 }
 
+impl Layer {
+    /// Reads the part around `point` of this layer's `leaf`, without the values that are newer than `revision`.
+    ///
+    /// The cache keeps it in that form too. A read needs a part of every layer at once, and for an old snapshot those would
+    /// otherwise be many times the size of its answer.
+    fn read_part(
+        &self,
+        leaf: &Leaf,
+        revision: Revision,
+        point: Point<'_>,
+        rows: usize,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Result<PagePart, Unread> {
+        let stack = leaf.stack().filter(|stack| stack.patch.is_none());
+        let name = stack.map(|stack| name_in_cache(&(stack.pages, &self.keys, revision)));
+        if let Some(part) = name.and_then(|name| cache.part(name, point)) {
+            return Ok(part);
+        }
+        let (records, bytes) = (leaf.size().records, leaf.size().bytes);
+        let share = Share { records: rows.min(records * AHEAD_BYTES / bytes.max(1)), of: records };
+        let mut part = leaf.read_part(&self.keys, point, ReadAhead { share, until: None }, pages, cache)?;
+        if let Some(name) = name.filter(|_| part.records.newest_revision() > revision) {
+            let mut lean = Records::default();
+            for record in part.records.within(&part.fences) {
+                let value =
+                    record.value.map(|value| if record.revision > revision { &[][..] } else { value });
+                lean.push(Record { value, ..record });
+            }
+            part.records = Arc::new(lean);
+            cache.admit_part(name, part.clone());
+        }
+        Ok(part)
+    }
+}
+
+/// Returns a name for what is derived from pages. No page has it, since those are counted from one.
+fn name_in_cache(origin: &impl Serialize) -> PageId {
+    PageId(1 << 62 | xxh3_64(&codec::encode(origin)) >> 2)
+}
+
 /// Sorts records of which any two with one key are the same, and leaves out deletions.
 pub(super) fn union<'a>(records: impl Iterator<Item = Record<'a>>) -> Records {
     let mut records = Vec::from_iter(records.filter(|record| record.value.is_some()));
@@ -81,50 +125,63 @@ pub(super) fn union<'a>(records: impl Iterator<Item = Record<'a>>) -> Records {
 }
 
 /// Bug 793.
-#[test]
-fn a_lookup_reads_only_the_layers_up_to_the_first_that_has_its_key() {
-    use super::{History, Layer};
-    use crate::state::Leaf;
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::leaves::past::History;
     use crate::storage::segment::PartsRead;
     use crate::storage::{DiskRequest, StoreWrite};
     use crate::{Index, Time};
 
-    let (mut pages, mut cache) = (Pages::default(), Cache::new(1 << 20));
-    let layer_until = |until| {
-        let mut leaf = Leaf::empty();
-        leaf.write(Record { revision: Revision(until), ..Record::new(b"key", Some(b"value")) });
-        leaf.save(Index::FOUNDING, &mut pages);
-        let records = Stored::Pages(leaf.uncached());
-        Layer { keys: Fences::all(), until: Revision(until), is_whole: false, is_loose: false, records }
-    };
-    let past = Past(Some(Arc::new(History {
-        layers: (10..154).rev().map(layer_until).collect(),
-        ..History::default()
-    })));
-    let DiskRequest::Store(stored) = pages.submit(StoreWrite::default()) else { panic!("it is a write") };
-    pages.handle_stored();
-    let present =
-        PagePart { fences: Fences::new(b"key", Some(&Key::after(b"key"))), records: Arc::default() };
-    // The key has a record at the one revision, and has yet to be written at the other.
-    for (revision, expected) in [(10, Some(Revision(10))), (9, None)] {
-        let mut reads = Vec::new();
-        let part = loop {
-            if let Ok(part) =
-                past.part_at(Revision(revision), &present, Point::At(b"key"), 0, &mut pages, &mut cache)
-            {
-                break part;
-            }
-            let before = reads.len();
-            pages.poll(usize::MAX, |request| {
-                if let DiskRequest::ReadParts(page, _) = request {
-                    reads.push(page)
-                }
-            });
-            for (page, records) in stored.pages.iter().filter(|(page, _)| reads[before..].contains(page)) {
-                pages.handle_parts(Time::ZERO, *page, PartsRead::of(vec![PagePart::whole(records.clone())]));
-            }
+    const LAYERS: usize = 144;
+    const CACHE_BYTES: usize = 1 << 20;
+
+    /// Reads `keys` at `revision`, from the past of a large record that was overwritten at each revision from 11 on. Returns the
+    /// revisions of what it finds, and how many reads the disk has made.
+    fn read(keys: Fences, revision: u64) -> (Vec<u64>, usize) {
+        let (mut pages, mut cache) = (Pages::default(), Cache::new(CACHE_BYTES));
+        let layer_until = |until| {
+            let (mut leaf, until) = (Leaf::empty(), Revision(10 + until as u64));
+            leaf.write(Record { revision: until, ..Record::new(b"key", Some(&[7; 60_000])) });
+            leaf.save(Index::FOUNDING, &mut pages);
+            let records = Stored::Pages(leaf.uncached());
+            Layer { keys: Fences::all(), until, is_whole: false, is_loose: false, records }
         };
-        assert_eq!(part.records.get(b"key").map(|record| record.revision), expected);
-        assert!(reads.len() <= LAYERS_AT_ONCE, "{} layers were read", reads.len());
+        let history = History { layers: (0..LAYERS).rev().map(layer_until).collect(), ..History::default() };
+        let DiskRequest::Store(stored) = pages.submit(StoreWrite::default()) else { panic!("it is a write") };
+        pages.handle_stored();
+        let (past, present, mut reads) =
+            (Past(Some(history.into())), PagePart { fences: keys, records: Arc::default() }, 0);
+        loop {
+            let point = Point::At(&present.fences.low);
+            if let Ok(part) = past.part_at(Revision(revision), &present, point, 0, &mut pages, &mut cache) {
+                return (part.records.iter().map(|record| record.revision.0).collect(), reads);
+            }
+            cache.trim(|_, _| None);
+            assert!(
+                cache.bytes() <= CACHE_BYTES && reads < 10 * LAYERS,
+                "the read does not fit into the cache"
+            );
+            let mut asked = Vec::new();
+            pages.poll(usize::MAX, |request| asked.push(request));
+            for request in asked {
+                let DiskRequest::ReadParts(id, _) = request else { panic!("{request:?}") };
+                let (_, records) = stored.pages.iter().find(|(page, _)| *page == id).unwrap();
+                pages.handle_parts(Time::ZERO, id, PartsRead::of(vec![PagePart::whole(records.clone())]));
+                reads += 1;
+            }
+        }
+    }
+
+    #[test]
+    fn a_lookup_reads_only_the_layers_up_to_the_first_that_has_its_key() {
+        let key = Fences::new(b"key", Some(&Key::after(b"key")));
+        assert_eq!(read(key.clone(), 10), (vec![10], LAYERS_AT_ONCE));
+        assert_eq!(read(key, 9), (vec![], LAYERS_AT_ONCE));
+    }
+
+    #[test]
+    fn a_scan_reads_each_layer_once_though_the_cache_holds_few_of_them() {
+        assert_eq!(read(Fences::all(), 10), (vec![10], LAYERS));
     }
 }
