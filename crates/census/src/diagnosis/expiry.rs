@@ -3,6 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use humantime::{format_duration, format_rfc3339_seconds};
+use rightlink_protocol::roster::Place;
 
 use crate::Census;
 
@@ -58,9 +59,19 @@ pub fn held(census: &Census) -> Option<String> {
     })
 }
 
+/// Returns a problem for each backup that was being continued, and has been refused an increment for good.
+pub fn ended_backups(census: &Census) -> impl Iterator<Item = String> {
+    census.roster.holds().filter(|(_, hold)| hold.place == Place::ENDED).map(|(name, _)| {
+        format!(
+            "The backup {name} cannot be continued, since the cluster has forgotten changes that it lacks. Keep it, begin a new one \
+             elsewhere, and run `rightlink release {name}`."
+        )
+    })
+}
+
 /// Returns a problem for each hold that has lapsed. Without a retention, that costs its reader nothing.
 pub fn lapsed_holds(census: &Census) -> impl Iterator<Item = String> {
-    let holds = census.roster.holds().filter(|_| census.roster.has_retention());
+    let holds = census.roster.live_holds().filter(|_| census.roster.has_retention());
     holds.filter_map(|(name, hold)| {
         Some(format!(
             "Expiry no longer waits for {name}, since {}. If a scan expires before that backup has it, the backup cannot be \

@@ -78,6 +78,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(expiry::stopped(census));
     problems.extend(expiry::held(census));
     problems.extend(expiry::lapsed_holds(census));
+    problems.extend(expiry::ended_backups(census));
     problems.extend(wrong_clocks(census));
     if problems.is_empty() {
         problems.extend(unfetched_trails(census));

@@ -96,7 +96,7 @@ fn to_json(census: &Census, notes: &[String]) -> Value {
         "backup_age_ms": census.backup_age().map(|age| age.as_millis() as u64),
         "parcel_index": census.parcel_index().map(|index| json!({"records_left": index.records_left, "lag_ms": index.lag.map(|lag| lag.as_millis() as u64)})),
         "max_hold_ms": census.roster.max_hold().as_millis() as u64,
-        "holds": census.roster.holds().map(|(name, hold)| json!({"name": name, "age_ms": census.age_of(hold).map(|age| age.as_millis() as u64), "lapsed": census.lapse_of(hold).is_some()})).collect::<Vec<_>>(),
+        "holds": census.roster.live_holds().map(|(name, hold)| json!({"name": name, "age_ms": census.age_of(hold).map(|age| age.as_millis() as u64), "lapsed": census.lapse_of(hold).is_some()})).collect::<Vec<_>>(),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
         "unsalvaged": diagnosis::unsalvaged(census).map(|(machine, groups)| json!({"address": census.address(machine), "groups": groups})).collect::<Vec<_>>(),
@@ -140,7 +140,7 @@ fn summary(census: &Census) -> String {
 
 fn to_text(census: &Census, notes: &[String]) -> String {
     let backup = census.backup_age().map(|age| format!("\nThe last backup is {} old.", HumanDuration(age)));
-    let holds = census.roster.holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
+    let holds = census.roster.live_holds().filter(|(_, hold)| census.lapse_of(hold).is_none());
     let holds: String = holds.map(|(name, _)| format!("\nExpiry waits for {name}.")).collect();
     let index = census.parcel_index().map(|index| format!("\nThe parcel index is {}.", index.in_words()));
     let summary = summary(census) + &index.unwrap_or_default() + &backup.unwrap_or_default() + &holds;

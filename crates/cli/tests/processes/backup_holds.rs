@@ -248,6 +248,11 @@ async fn an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_
     site.cluster.run(&format!("delete --from {SCAN} --to {SCAN}q --yes")).succeeds();
     site.flood(900_000_000_000_000).await;
     site.assert_refused().await;
+    // Bug 733.
+    let problems = site.cluster.status()["problems"].to_string();
+    assert!(problems.contains("cannot be continued"), "{problems}");
+    site.cluster.run(problems.split('`').nth(1).unwrap().strip_prefix("rightlink ").unwrap()).succeeds();
+    assert!(!site.cluster.status()["problems"].to_string().contains("cannot be continued"));
 }
 
 /// Bug 724.

@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
-use rightlink_client::ScanKey;
+use rightlink_client::{ScanKey, Until, Update};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::audit::Announcement;
-use rightlink_wire::{TableId, TableKind};
+use rightlink_wire::{FailureKind, Op, Outcome, TableId, TableKind};
 use rustix::process::Signal;
 
 use crate::backup::{Job, SMALL_NODES, fill, parts_in};
@@ -58,7 +60,7 @@ async fn a_point_of_one_moment_has_the_tables_of_that_moment() {
                 return Some(job);
             }
             job.signal(Signal::CONT);
-            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+            tokio::time::sleep(Duration::from_millis(2)).await;
         }
         None
     })
@@ -277,4 +279,62 @@ async fn the_increment_that_ends_a_full_copy_outlasts_a_late_scan_that_expires()
     backup.succeeds();
     let verdict = run(&mut in_bucket(&bucket, &cluster, "backup --verify"), "").succeeds();
     assert!(verdict.contains("The exception is scans dated before"), "{verdict}");
+}
+
+/// Bugs 718 and 719. A follower of `49cb1986` asks as any reader of the default table does, and so does a backup through its proxy.
+/// Neither stores a page that has no account of its removals.
+#[tokio::test]
+async fn no_reader_of_the_default_table_is_assured_that_it_has_all_keys_once_there_are_tables() {
+    let cluster = Cluster::up(1, "");
+    let is_assured = async || {
+        let (mut feed, mut is_assured) =
+            (cluster.client().await.changes(&[], None, None, Until::CaughtUp).unwrap(), true);
+        while let Some(Update::Page(page)) = feed.next_update().await.unwrap() {
+            is_assured &= page.removals.is_some();
+        }
+        is_assured
+    };
+    assert!(is_assured().await);
+    make(&cluster, "loads", "", "load", 1);
+    assert!(!is_assured().await);
+}
+
+/// Bug 719. An old proxy is known by its poll, after a greeting that states no format.
+#[tokio::test]
+async fn an_old_proxy_behind_a_new_one_is_named_before_finalize_and_refused_after_it() {
+    let cluster = Cluster::of_release(release::FORMAT_9);
+    let hub = cluster.proxy(0, None).await;
+    let mut old = RawConnection::open(hub.address());
+    let poll = Op::from(&AdminRequest::Revocations { known: None });
+    until("the poll is answered", || matches!(old.call(poll.clone()).outcome, Outcome::Admin(_))).await;
+    let ran = cluster.run("upgrade status");
+    assert!((ran.stdout + &ran.stderr).contains("with a proxy of an earlier release behind it"));
+
+    let finalized = Cluster::up(1, "");
+    let hub = finalized.proxy(0, None).await;
+    let mut old = RawConnection::open(hub.address());
+    let is_denied =
+        |outcome| matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Denied);
+    until("the poll is refused", || is_denied(old.call(poll.clone()).outcome)).await;
+}
+
+/// Bug 716.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_roster_is_confirmed_through_a_proxy_but_not_by_a_machine_without_a_majority() {
+    let cluster = Cluster::up(3, "--secure");
+    let issue = format!(
+        "cert issue hub --role proxy --host 127.0.0.1 --dir {}",
+        cluster.local.authority_dir().display()
+    );
+    let proxy = cluster.proxy(0, Some(Path::new(rightlink(&issue).succeeds().trim()))).await;
+    let (client, first) = (cluster.client().await, &cluster.local.addresses()[0]);
+    let Ok(AdminReply::Roster(known)) = client.admin(first, AdminRequest::Roster).await else { panic!() };
+    make(&cluster, "loads", "", "load", 1);
+    let request = AdminRequest::confirmed_roster(known.home());
+    let reply =
+        eventually("it is confirmed", async || client.admin(proxy.address(), request.clone()).await.ok())
+            .await;
+    assert!(matches!(reply, AdminReply::Roster(roster) if roster.tables().named("loads").is_some()));
+    cluster.local.kill(&[1, 2]).unwrap();
+    assert!(client.with_timeout(Duration::from_secs(2)).admin(first, request).await.is_err());
 }

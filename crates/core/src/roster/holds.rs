@@ -32,6 +32,11 @@ pub struct Place {
     pub aim: Revision,
 }
 
+impl Place {
+    /// That of a reader which cannot go on. It holds nothing back, and stays until an operator has seen it.
+    pub const ENDED: Place = Place { unseen: Revision(u64::MAX), aim: Revision::NONE };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Hold {
@@ -78,6 +83,11 @@ impl Roster {
         holds.filter(|(_, hold)| RecoveryNumber::before(hold.advanced) >= self.recoveries())
     }
 
+    /// Returns those whose readers can go on.
+    pub fn live_holds(&self) -> impl Iterator<Item = (&str, &Hold)> {
+        self.holds().filter(|(_, hold)| hold.place != Place::ENDED)
+    }
+
     pub fn hold(&self, name: &str) -> Option<&Hold> {
         self.holds().find_map(|(own, hold)| (own == name).then_some(hold))
     }
@@ -98,7 +108,7 @@ impl Roster {
 
     /// Returns the least revision that this group must keep for a reader.
     pub fn held_from(&self, group: GroupId, now: Stamp) -> Option<Revision> {
-        let in_force = self.holds().filter(|(_, hold)| !self.has_lapsed(hold, now));
+        let in_force = self.live_holds().filter(|(_, hold)| !self.has_lapsed(hold, now));
         let least = in_force.map(|(_, hold)| hold.place.unseen).min();
         least.filter(|_| !self.members_of(group).iter().any(|&member| self.voids_holds(member)))
     }

@@ -1,4 +1,4 @@
-//! Refusing the callers that name no cluster, and listing the proxies that an upgrade would shut out.
+//! Refusing the callers that name no cluster, and listing the proxies that an upgrade would shut out. It is this `party`, or else `is_behind` it.
 //!
 //! An address can pass to another cluster, which would answer from other records. So a caller must give the id of the cluster
 //! that it means. An id that it has merely adopted from a machine's answer does not count.
@@ -41,8 +41,13 @@ impl Naming {
     }
 
     /// Remembers a proxy that `upgrade finalize` would shut out.
-    pub(crate) fn note_old_proxy(&self, now: Instant, party: &Party) {
-        let (who, mut proxies) = (format!("{party} (a proxy of an earlier release)"), self.lock());
+    pub(crate) fn note_old_proxy(&self, now: Instant, party: &Party, is_behind: bool) {
+        let which = if is_behind {
+            "with a proxy of an earlier release behind it"
+        } else {
+            "a proxy of an earlier release"
+        };
+        let (who, mut proxies) = (format!("{party} ({which})"), self.lock());
         // No proxy is dropped before the table is full, so this is logged a bounded number of times.
         if proxies.len() < MAX_PROXIES && !proxies.contains_key(&who) {
             tracing::warn!(event = "unnamed_caller", caller = ?who, "an old proxy will be refused after `upgrade finalize`");
@@ -109,7 +114,7 @@ mod tests {
         let (naming, began) = (Naming::new("127.0.0.1:1".parse().unwrap(), false, false), Instant::now());
         let after = |seconds: usize| began + Duration::from_secs(seconds as u64);
         for number in 1..=2 * MAX_PROXIES {
-            naming.note_old_proxy(after(number), &Party::Named(number.to_string()));
+            naming.note_old_proxy(after(number), &Party::Named(number.to_string()), false);
         }
         let listed = |now| match naming.answer(now, NamingRequest::ListUnnamed) {
             NamingReply::Unnamed(proxies) => proxies,

@@ -49,6 +49,7 @@ impl Hold {
         let problem = match roster.hold(&self.name) {
             _ if !roster.has_retention() => None,
             None => Some("it had no hold, or an operator has released that".into()),
+            Some(hold) if hold.place == Place::ENDED => None,
             Some(hold) => census.lapse_of(hold).map(|cause| format!("its hold has lapsed, since {cause}")),
         };
         if let Some(problem) = problem {
@@ -87,6 +88,11 @@ impl Hold {
     /// Ends the hold. If that fails, it lapses.
     pub async fn release(&self, client: &Client) {
         _ = client.place_hold(&self.name, None).await;
+    }
+
+    /// Has the hold keep nothing, and tell `status` that its backup cannot be continued.
+    pub async fn mark_ended(&self, client: &Client) {
+        _ = client.place_hold(&self.name, Some(Place::ENDED)).await;
     }
 
     async fn place(&mut self, place: Place, client: &Client, roster: &Roster) -> bool {

@@ -88,6 +88,8 @@ pub struct Linker<'a> {
     /// Whether that has expired since the last link.
     has_missed_expired: bool,
     hold: Hold,
+    /// Whether the cluster has been counting on this backup: it had a hold, or this command has added to it.
+    is_continued: bool,
     /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
     has_asked_for_hold: bool,
     /// Whether that was so as this pass began, and every page has said what has been forgotten.
@@ -123,6 +125,7 @@ impl<'a> Linker<'a> {
                 roster: census.roster.clone(),
                 ends_copy: false,
                 has_missed_expired: false,
+                is_continued: hold.is_in(&census.roster),
                 hold,
                 has_asked_for_hold: false,
                 becomes_exact: false,
@@ -318,7 +321,10 @@ impl<'a> Linker<'a> {
             self.is_outdated = true;
             return Ok(Pass::Outdated);
         }
-        self.hold.release(client).await;
+        match self.is_continued {
+            true => self.hold.mark_ended(client).await,
+            false => self.hold.release(client).await,
+        }
         Err(Stop::ForGood(cannot_continue(self.origin(), FORGOTTEN)))
     }
 
@@ -412,7 +418,7 @@ impl<'a> Linker<'a> {
         {
             return Ok(Some(Pass::Outdated));
         }
-        (self.is_outdated, self.has_missed_expired) = (false, false);
+        (self.is_outdated, self.has_missed_expired, self.is_continued) = (false, false, true);
         crate::vigil::note_progress();
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();

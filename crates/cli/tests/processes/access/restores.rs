@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use super::{cert, issue};
-use crate::backup::Job;
+use crate::backup::{Job, SMALL_NODES, fill, scans};
 use crate::backup_links::now;
 use crate::support::bucket::{Fault, MockBucket};
 use crate::support::{BINARY, Cluster, Service, rightlink, run, until};
@@ -122,13 +122,13 @@ async fn a_follower_outlasts_a_renewal_and_notes_revoked_names_under_the_new_key
 /// Bug 726.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_revokes_the_latest_names_although_an_older_link_is_pruned_meanwhile() {
-    let (old, bucket) = (Cluster::up(1, "--secure"), MockBucket::start());
+    let (old, bucket) = (Cluster::up(1, &format!("--secure {SMALL_NODES}")), MockBucket::start());
     let unaware = old.dir().join("unaware");
     std::fs::rename(issue(&old, "spare", "machine --host 127.0.0.1"), &unaware).unwrap();
     let back_up = |flags: &str| {
         run(&mut bucket.admit("job", old.command(&format!("backup s3://scans/north {flags}"))), "").succeeds()
     };
-    old.run("put hello world").succeeds();
+    fill(&old, &scans(1_000)).await;
     (0..2).for_each(|_| _ = back_up("--incremental"));
     let time = now();
     issue(&old, "gone", "reader");
@@ -137,7 +137,10 @@ async fn a_restore_revokes_the_latest_names_although_an_older_link_is_pruned_mea
 
     let restored = Successor::found(&unaware, &old.local.admin_dir().unwrap()).await;
     let (hold, mut restore) = (bucket.trap("restorer GET .part", Fault::Hold, 1), Command::new(BINARY));
-    restore.args(["restore", "s3://scans/north"]).args(restored.flags.split_whitespace());
+    // The prune leaves the parts of these keys as they are, so the restore meets no missing file.
+    restore
+        .args(["restore", "s3://scans/north", "--merge", "--to", "2"])
+        .args(restored.flags.split_whitespace());
     let restore = Job::of(bucket.admit("restorer", restore));
     hold.sprung().await;
     back_up(&format!("--prune-before {time}"));

@@ -270,7 +270,7 @@ impl Connection {
             self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = self.deny(&mut request) {
             self.answer_at_once(refusal, meter);
-        } else if let Some(refusal) = self.refuse_shut_out(&request) {
+        } else if let Some(refusal) = self.refuse_shut_out(&mut request) {
             self.answer_at_once(refusal, meter);
         } else if let Some(refusal) = refuse_deadline_without_run(&request) {
             self.answer_at_once(refusal, meter);
@@ -443,8 +443,8 @@ impl Connection {
     }
 
     /// Refuses an old proxy, and a caller that names no cluster.
-    fn refuse_shut_out(&self, request: &Request) -> Option<Response> {
-        let too_old = self.old_proxy.as_ref().and_then(|watch| watch.admit(&request.op).err());
+    fn refuse_shut_out(&self, request: &mut Request) -> Option<Response> {
+        let too_old = self.old_proxy.as_ref().and_then(|watch| watch.admit(&mut request.op).err());
         let Failure { kind, message, reason, .. } =
             too_old.or_else(|| self.is_unnamed.then(|| naming::refuse_unnamed(&request.op))?)?;
         Some(Response::plain(

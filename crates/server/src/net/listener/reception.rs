@@ -131,7 +131,7 @@ impl Reception {
                 stream,
                 future_cluster,
                 is_unnamed,
-                old_proxy,
+                old_proxy: Some(old_proxy),
                 wants_progress: hello.wants_progress,
                 shard,
             });
