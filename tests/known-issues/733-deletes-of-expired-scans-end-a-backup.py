@@ -28,5 +28,9 @@ with Site() as site:
     site.until(has_expired, "the scans did not expire")
     for key in KEYS[:100] if "control" in sys.argv else KEYS:
         connection.insist(delete(key))
+    # A leader also keeps its latest changes in memory.
+    site.stop(0)
+    site.start(0)
+    site.until_well()
     increment = site.cli("backup", place, "--incremental")
 judge(increment.returncode != 0, f"the increment exited with {increment.returncode}")
