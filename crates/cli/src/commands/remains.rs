@@ -79,7 +79,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
             let mut replica = Replica { connection, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
             // Whatever is wrong with one replica, the others may be sound.
-            let failure = match replica.save(&dir, origin, Tables::of(&census.roster)).await {
+            let failure = match replica.save(&dir, origin, tables_known_to(status, &census)).await {
                 Ok((records, unreadable)) if unreadable.is_empty() => {
                     is_empty = records == 0;
                     None
@@ -129,6 +129,13 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
         saved_in_part.join(","),
         census.roster.cluster
     )))
+}
+
+/// Returns the cluster's tables, and those that only this machine remembers.
+fn tables_known_to(status: &MachineStatus, census: &Census) -> Option<Tables> {
+    let mut tables = Tables::of(&census.roster)?;
+    status.ext.lost_tables.iter().for_each(|table| tables.catalogue.recall(table));
+    Some(tables)
 }
 
 fn left_out(unreadable: &[Fences]) -> Failure {

@@ -61,13 +61,26 @@ async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() 
     leave_behind(&cluster).await;
     let key = "k".repeat(1004);
     run_all(&cluster, &["table create loads --key bytes", &format!("put --table loads {key} confirmed")]);
-    cluster.local.kill(&[0, 1]).unwrap();
+    // The survivor has another table of this name.
+    run_all(
+        &cluster,
+        &["table drop people --yes", "table create people --key bytes", "put --table people ann new"],
+    );
+    cluster.local.stop(&[1]).unwrap();
+    cluster.local.kill(&[0]).unwrap();
     fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
     cluster.local.start(&[0, 2]).unwrap();
     until("the loss is accepted", || {
         advised_command(&cluster).is_some_and(|it| cluster.run(&it).code == Some(0))
     })
     .await;
+    cluster.local.start(&[1]).unwrap();
+    // The names must outlast the roster that had them.
+    until("the machine has heard of the recovery", || {
+        cluster.run("status").stdout.contains("rightlink remains")
+    })
+    .await;
+    cluster.local.stop(&[1]).unwrap();
     cluster.local.start(&[1]).unwrap();
     until("the remains are saved", || {
         let status = cluster.run("status").stdout;
@@ -86,7 +99,8 @@ async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() 
             ))
             .succeeds();
     }
-    assert_eq!(contents(&cluster, "recovered-3"), format!("{key} confirmed"));
+    assert_eq!(contents(&cluster, "loads"), format!("{key} confirmed"));
+    assert_eq!(contents(&cluster, "recovered-4"), "ann new");
 }
 
 /// Bug 725.

@@ -71,6 +71,8 @@ extension! {
     pub struct MachineStatusExt for MachineStatus {
         /// It was started with `--leave-cluster`, and waits for a fork.
         40 => pub is_leaving: bool,
+        /// The tables that it knew and a recovery has lost, of which its remains may have records.
+        45 => pub lost_tables: Vec<crate::roster::Table>,
         /// What clients have lately shown its groups to lack.
         50 => pub alarms: super::ReceiptAlarms,
         /// The groups that lack receipts which were presented lately, and which their callers may have invented.

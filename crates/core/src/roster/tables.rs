@@ -137,6 +137,25 @@ impl Catalogue {
         kinds().flat_map(|kind| self.overlooked.iter().map(move |it| keys_of(kind, it.start, it.end - 1)))
     }
 
+    /// Returns those of an earlier edition's tables that it [overlooks](Catalogue::overlooks).
+    pub fn lost_among<'a>(&self, tables: impl Iterator<Item = &'a Table>) -> Vec<Table> {
+        tables.filter(|table| self.overlooks(table.id)).cloned().collect()
+    }
+
+    /// Lists a lost table again, in the catalogue of some remains. It stays unnamed if another table has its name.
+    pub fn recall(&mut self, table: &Table) {
+        if self.overlooks(table.id) && self.named(&table.name).is_none() {
+            self.insert(table.clone());
+        }
+    }
+
+    fn insert(&mut self, table: Table) {
+        let number = table.id.number();
+        let around = |it: &Range<u32>| [it.start..it.end.min(number), it.start.max(number + 1)..it.end];
+        self.overlooked = self.overlooked.iter().flat_map(around).filter(|it| !it.is_empty()).collect();
+        self.tables.insert(table.id, table);
+    }
+
     /// Returns the ids under which a restored table of this identity has been dropped.
     pub fn dropped_as(&self, identity: TableIdentity) -> impl Iterator<Item = TableId> {
         self.ext.dropped.iter().filter(move |(it, _)| *it == identity).map(|&(_, id)| id)
@@ -217,14 +236,9 @@ impl Catalogue {
                     self.last_number += 1;
                     TableId::new(identity.id.kind(), self.last_number)
                 });
-                let around = |it: &Range<u32>| {
-                    [it.start..it.end.min(id.number()), it.start.max(id.number() + 1)..it.end]
-                };
-                self.overlooked =
-                    self.overlooked.iter().flat_map(around).filter(|it| !it.is_empty()).collect();
                 let mut table = Table { name, ..Table::unnamed(id) };
                 table.ext.identity = Some(identity);
-                self.tables.insert(id, table);
+                self.insert(table);
                 Ok(())
             }
             TableChange::Create { is_timed, is_atomic, retention } => {

@@ -120,6 +120,8 @@ pub enum Row<'a> {
         group: GroupId,
         batches: Cow<'a, RedoBatches>,
     },
+    /// See [`Identity::lost_tables`](crate::env::Identity::lost_tables). It needs format 11.
+    LostTables(Cow<'a, [crate::roster::Table]>),
 }
 
 /// The changes of one checkpoint, as they are gathered.
@@ -141,6 +143,7 @@ impl Checkpoint {
             Row::Redo { group, batches } => redo::row_key(*group, batches[0].0),
             Row::Audit(entry) => audit_key(entry.id),
             Row::TrailLost(_) => b"l".to_vec(),
+            Row::LostTables(_) => b"lost-tables".to_vec(),
             Row::Receipts(_) => b"c".to_vec(),
             Row::Copy { group, .. } => copy_key(*group),
             Row::Staged { group, key, .. } => staged_key(*group, key),
@@ -495,6 +498,9 @@ impl Checkpoints {
         });
         if env.format() >= crate::Format::V10 {
             checkpoint.put(&Row::TrailLost(env.audit.has_lost_entries));
+        }
+        if format >= crate::Format::V11 && !env.identity.lost_tables.is_empty() {
+            checkpoint.put(&Row::LostTables(Cow::Borrowed(&env.identity.lost_tables)));
         }
         checkpoint.put(&Row::Machine { lineage: self.lineage.clone(), clock: env.clock.read(env.now) });
         if let Some(uptime) = env.clock.uptime(env.now) {

@@ -16,7 +16,7 @@ use crate::base::raft::{Membership, Position, Saved};
 use crate::cluster::audit::AuditTrail;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Log, LogRecord, Page, Pages};
-use crate::roster::{Roster, Settings};
+use crate::roster::{Roster, Settings, Table};
 use crate::state::leaves::redo;
 use crate::state::{GroupState, Leaf, LeafRow, Node, Phase, Staging};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
@@ -36,6 +36,7 @@ pub struct Recovery {
     pub audit: AuditTrail,
     /// The disk has lost data, or no mark says that it has not. A watermark may have gone back with it.
     pub is_behind: bool,
+    pub lost_tables: Vec<Table>,
 }
 
 pub struct RecoveredReplica {
@@ -107,6 +108,7 @@ impl Recovery {
             receipts: HeldReceipts::new(),
             audit: AuditTrail::default(),
             is_behind: false,
+            lost_tables: Vec::new(),
         };
         recovery.pages.set_leaf_limits(recovery.roster.settings.leaf_limits());
         recovery.load_checkpoint(disk.rows, disk.pages);
@@ -156,6 +158,7 @@ impl Recovery {
                 Row::Roster(_) => {}
                 Row::Uptime(reading, uptime) => dated = Some((reading, uptime)),
                 Row::Audit(entry) => self.audit.insert(entry.into_owned()),
+                Row::LostTables(tables) => self.lost_tables = tables.into_owned(),
                 Row::TrailLost(is_lost) => self.audit.has_lost_entries = is_lost,
                 Row::Receipts(held) => self.receipts = held,
                 Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
@@ -239,7 +242,10 @@ impl Recovery {
                 LogRecord::Kept { group, last } => self.replica(group).kept_at = Some(last),
                 LogRecord::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
                 LogRecord::Dropped { group } => self.replica(group).reset(),
-                LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
+                LogRecord::Roster(roster) if roster.edition > self.roster.edition => {
+                    let known = self.lost_tables.iter().chain(self.roster.tables().iter());
+                    (self.lost_tables, self.roster) = (roster.tables().lost_among(known), *roster);
+                }
                 LogRecord::Roster(_) | LogRecord::Nothing => {}
                 LogRecord::Audit(entry) => self.audit.insert(*entry),
                 LogRecord::TrailLost(is_lost) => self.audit.has_lost_entries = is_lost,

@@ -45,6 +45,8 @@ pub struct Identity {
     pub removal_logged_in: LogSeq,
     /// The batch with the last roster that changed the tables or the parcel index.
     pub tables_logged_in: LogSeq,
+    /// The tables of its earlier rosters that a recovery has overlooked. Only this can name the records that it has of them.
+    pub lost_tables: Vec<crate::roster::Table>,
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,

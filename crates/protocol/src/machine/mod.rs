@@ -169,6 +169,7 @@ impl Machine {
             receipts,
             audit,
             is_behind,
+            lost_tables,
         } = Recovery::new(recovered, roster, start);
         let elector = Elector::new(log.found_pledge(), (me, start), &roster);
         let roster_check = RosterCheck::new(now, (me, start), &roster);
@@ -222,6 +223,7 @@ impl Machine {
                 roster_lease: Default::default(),
                 removal_logged_in: Default::default(),
                 tables_logged_in: Default::default(),
+                lost_tables,
                 may_lack_edition: false,
                 roster_check,
                 majority_lease: Default::default(),

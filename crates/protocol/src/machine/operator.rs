@@ -444,6 +444,7 @@ impl Machine {
                 unproven_rollbacks: self.env.identity.alarms.unproven_rollbacks(),
                 missing_mark: self.env.health.missing_mark.clone(),
                 is_leaving: self.is_leaving(),
+                lost_tables: self.env.identity.lost_tables.clone(),
                 holds_moves: self.env.is_held(crate::admin::Chore::Moves),
                 awaits_enrolment: self.awaits_enrolment(),
                 is_suspect: self.is_suspect_elector(),

@@ -285,6 +285,8 @@ impl Machine {
         if !edit(Arc::make_mut(&mut env.net.cx.roster)) {
             return;
         }
+        env.identity.lost_tables =
+            env.roster.tables().lost_among(env.identity.lost_tables.iter().chain(tables.iter()));
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
         let halts_any = self.replicas.active().any(is_gone);
         let removes_machine = env.roster.last_departure() != last_departure;

@@ -195,7 +195,8 @@ impl Decider<'_> {
         // They have just what one recovery has left, and what clients have written since.
         let as_salvaged =
             rebuilt.filter(|it| it.cutoff.newest < it.resumed_at && it.earlier_loss_below == Revision::NONE);
-        let is_superseded = table.dropped_by.zip(as_salvaged).is_some_and(|(time, it)| time < it.began);
+        let drop = table.dropped_by.zip(as_salvaged).filter(|_| !table.has_diverged);
+        let is_superseded = drop.is_some_and(|(time, rebuilt)| time < rebuilt.began);
         let later = match state {
             Ours::Changed => Later::Ours,
             _ if ours.is_none() && table.begins_empty => Later::Theirs,
@@ -205,7 +206,7 @@ impl Decider<'_> {
             Ours::Salvaged if table.replaces_lost_one && as_salvaged.is_none() => Later::InDoubt,
             _ => Later::Ours,
         };
-        let is_dropped = table.dropped_by.is_some() && state == Ours::Salvaged && as_salvaged.is_some();
+        let is_dropped = drop.is_some() && state == Ours::Salvaged;
         let absence = if is_dropped { Absence::Deleted } else { Absence::MayBeDeleted };
         Verdict { later, is_of_lost_history: self.is_comparable && rebuilt.is_some(), absence }
     }

@@ -22,6 +22,8 @@ pub struct Renumbered {
     pub replaces_lost_one: bool,
     /// The backup's history had dropped it by this time.
     pub dropped_by: Option<TimeOfDay>,
+    /// That history may have given the same number to another table, after a recovery of its own.
+    pub has_diverged: bool,
 }
 
 /// What one point of a backup has of a range.
@@ -52,17 +54,18 @@ impl<'a> Source<'a> {
             records.push(Record { key, value: Some(value), revision });
         }
         let own = piece.saved.as_ref().filter(|_| piece.renumbered.is_none());
-        let recoveries = own.and_then(|keys| view.recoveries(&keys.low));
+        let recoveries = view.recoveries(&piece.saved.as_ref().unwrap_or(&piece.keys).low);
         let known = u16::from(roster.recoveries_before_fork()).into();
+        let has_diverged = placement.cluster != roster.cluster && recoveries.is_none_or(|runs| runs > known);
         Ok(Source {
             view,
             newest: records.newest_revision(),
             records,
-            renumbered: piece.renumbered,
+            renumbered: piece.renumbered.map(|table| Renumbered { has_diverged, ..table }),
             spared,
             deletes: own.into_iter().flat_map(|keys| view.deletes(keys)).collect(),
             recoveries,
-            has_diverged: placement.cluster != roster.cluster && recoveries.is_none_or(|runs| runs > known),
+            has_diverged,
         })
     }
 
