@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** A backup that was further on than the cutoff was taken to have had every record that the keys had. That is false once they have a record which an earlier recovery lost. Reading showed three more ways in: a repeated merge, since the first run moved the cutoff past the earlier recovery; two backups that both precede the last of several recoveries; and `--doubtful replace` itself, which removed records across a change of lineage.
 
-**Fix.** Keys that come to have writes from both sides of a recovery get a cutoff that no backup has passed. `--doubtful replace` removes a record only if the backup shows a delete that is later than all that the keys have. If a later backup merely lacks the key, it is listed again, with exit 1.
+**Fix.** Keys that come to have writes from both sides of a recovery get a cutoff that no backup has passed. `--doubtful replace` removes a record only if the backup shows a delete that is later than all that the keys have: in a machine's remains, or in an increment that removed that very record. If a later backup merely lacks the key, it is listed again, with exit 1.
 
-**Cost.** After a power cut that began a new lineage, or after such a mixture, the operator has to delete by hand the records that a backup lacks. They are listed.
+**Cost.** After a power cut that began a new lineage, or after such a mixture, the operator has to delete by hand the records that a full copy lacks. They are listed.
 
 **Test.** `no_backup_removes_a_record_that_an_earlier_recovery_may_have_kept_from_it`, and the stories of `merge_model.rs`.

@@ -14,7 +14,7 @@ use super::layers::{self, Layer, Section};
 use super::removals::{Exceptions, Fate, Removals, range_set};
 use super::shares::Slot;
 use super::tables::Tables;
-use super::{Archive, Entry, Origin, Part, gaps_within, show_time};
+use super::{Archive, Entry, Origin, Part, Stored, gaps_within, show_time};
 use crate::crew::Crew;
 use crate::divide::divide;
 use crate::failure::{Exit, Result};
@@ -204,13 +204,24 @@ impl Stack {
         Ok(Section::read(&self.layers[1..], range)?.versions().is_empty().then_some(spared))
     }
 
-    fn sift(&self, section: &Section, range: &Fences) -> (Part, Vec<Fences>) {
+    /// Returns the records of this range that it once had, and that its links have removed.
+    fn removed(&self, range: &Fences) -> Result<Part> {
+        let section = Section::read(&self.layers, range)?;
+        let removed = self.judge(&section, range).filter(|&(_, fate)| fate == Fate::Deleted);
+        Ok(layers::part_of(&Vec::from_iter(removed.map(|(record, _)| record)), range.clone(), self.origin))
+    }
+
+    /// Returns the newest record of each key, and what has become of it.
+    fn judge<'a>(&self, section: &'a Section, range: &Fences) -> impl Iterator<Item = (Stored<'a>, Fate)> {
         let versions = section.versions();
-        let fates = self
-            .removals
-            .fates(&Vec::from_iter(versions.iter().map(|&(record, link)| (record.key, link))), range);
+        let keys = Vec::from_iter(versions.iter().map(|&(record, link)| (record.key, link)));
+        let fates = self.removals.fates(&keys, range);
+        versions.into_iter().map(|(record, _)| record).zip(fates)
+    }
+
+    fn sift(&self, section: &Section, range: &Fences) -> (Part, Vec<Fences>) {
         let (mut records, mut spared, mut run) = (Vec::new(), Vec::new(), None);
-        for ((record, _), fate) in versions.into_iter().zip(fates) {
+        for (record, fate) in self.judge(section, range) {
             match fate {
                 Fate::Deleted => continue,
                 Fate::Spared if records.is_empty() => run = Some(range.low.clone()),
@@ -344,6 +355,11 @@ impl View {
     /// by itself, and no user has deleted them.
     pub fn read_with_spared(&self, range: &Fences) -> Result<(Part, RangeSet)> {
         self.stack_of(range).merge(range).map(|(part, spared)| (part, range_set(&spared)))
+    }
+
+    /// Returns the records of one of those ranges that an increment has found deleted.
+    pub fn read_removed(&self, range: &Fences) -> Result<Part> {
+        self.stack_of(range).removed(range)
     }
 
     /// Returns a bound for a key of its ranges. It has every put and delete of the key with a lower revision, unless it

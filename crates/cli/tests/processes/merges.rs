@@ -9,6 +9,7 @@ use rand::{Rng, SeedableRng};
 use rightlink_client::{Client, ScanKey};
 use tempfile::TempDir;
 
+use crate::reboots::rebooter;
 use crate::recovery::advised_command;
 use crate::support::*;
 
@@ -250,4 +251,37 @@ async fn a_value_that_the_operator_took_from_one_backup_does_not_hide_that_of_a_
     cluster.run(&format!("restore {earlier} --merge --doubtful replace")).succeeds();
     let listed = cluster.run(&format!("restore {later} --merge")).fails(1, "Of 1 key").stdout;
     assert!(listed.contains(r#"cluster: "first"  backup: "second""#), "{listed}");
+}
+
+/// Bug 737. A reboot of most machines could hide a rollback, so no revision decides.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_operators_word_removes_only_a_record_whose_delete_the_backup_shows() {
+    let (cluster, place) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    let path = place.path().display();
+    ["lacking", "deleted"].iter().for_each(|key| _ = cluster.run(&format!("put {key} old")).succeeds());
+    leave_behind(&cluster).await;
+    let reboot = rebooter(&cluster).await;
+    cluster.local.kill(&[0, 1]).unwrap();
+    (0..2).for_each(&reboot);
+    until("the two serve again", || {
+        let status = cluster.run("status").stdout;
+        let vouch = status.split('`').find_map(|text| text.strip_prefix("rightlink vouch 127"));
+        vouch.inspect(|rest| _ = cluster.run(&format!("vouch 127{rest}")));
+        cluster.run("count --timeout 1s").code == Some(0)
+    })
+    .await;
+    for words in [
+        "delete lacking",
+        &format!("backup {path}"),
+        "delete deleted",
+        &format!("backup {path} --incremental"),
+    ] {
+        cluster.run(words).succeeds();
+    }
+    recover(&cluster).await;
+    cluster.run(&format!("restore {path} --merge")).fails(1, "Of 2 keys");
+    let listed =
+        cluster.run(&format!("restore {path} --merge --doubtful replace")).fails(1, "Of 1 key").stdout;
+    assert!(listed.contains("In doubt: lacking"), "{listed}");
+    assert_eq!(["lacking", "deleted"].map(|key| value_of(&cluster, key)), ["old", ""]);
 }

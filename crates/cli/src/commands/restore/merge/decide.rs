@@ -133,7 +133,7 @@ impl Decider<'_> {
         }
         let Verdict { later, is_of_lost_history, absence } = match source.renumbered {
             Some(table) => self.judge_by_table((state, ours), theirs, rebuilt, table),
-            None => self.judge_by_revisions(key, state, (theirs, deleted_at), rebuilt, source),
+            None => self.judge_by_revisions(key, (state, ours), (theirs, deleted_at), rebuilt, source),
         };
         // A later backup may still have a later write.
         let take = if is_of_lost_history { Action::Mend } else { Action::Write };
@@ -154,7 +154,7 @@ impl Decider<'_> {
     fn judge_by_revisions(
         &self,
         key: &[u8],
-        state: Ours,
+        (state, ours): (Ours, Option<&[u8]>),
         (theirs, deleted_at): (Option<Stored<'_>>, Option<Revision>),
         rebuilt: Option<&Rebuilt>,
         source: &Source,
@@ -173,11 +173,13 @@ impl Decider<'_> {
             later => later,
         };
         let is_further_on = other.complete_to > rebuilt.cutoff.complete_to;
+        let has_seen_all = is_further_on && other.complete_to >= rebuilt.cutoff.newest;
         // The operator's word has the rest of that write made, or undone.
         let may_be_half = may_be_deleted && partition_of(key).is_some();
         let absence = match state {
             Ours::Changed if other.may_have_lost_write(rebuilt) => Absence::Deleted,
             _ if other.shows_delete(rebuilt) => Absence::Deleted,
+            Ours::Salvaged if has_seen_all && source.has_seen_delete_of(key, ours) => Absence::Deleted,
             _ if may_be_half || is_further_on || other.may_have_lost_write(rebuilt) => Absence::MayBeDeleted,
             _ => Absence::SaysNothing,
         };

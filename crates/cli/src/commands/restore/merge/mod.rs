@@ -95,7 +95,11 @@ impl<'a> Merge<'a> {
     }
 
     fn source(&self, piece: &Piece) -> Result<Source<'a>> {
-        Source::read(&self.restore.view, piece, self.placement, self.decider.roster)
+        let mut source = Source::read(&self.restore.view, piece, self.placement, self.decider.roster)?;
+        if self.decider.word == Some(Choice::Replace) {
+            source.read_removed(piece)?;
+        }
+        Ok(source)
     }
 
     /// Finishes the backup of these parts, if there are any.

@@ -35,6 +35,8 @@ pub struct Source<'a> {
     pub renumbered: Option<Renumbered>,
     spared: RangeSet,
     deletes: Vec<&'a (Fences, Revision)>,
+    /// The records that it once had, if they have been [read](Source::read_removed).
+    removed: Records,
     newest: Revision,
     /// How many runs of recoveries its cluster had had, if it says.
     recoveries: Option<u32>,
@@ -63,10 +65,24 @@ impl<'a> Source<'a> {
             records,
             renumbered: piece.renumbered.map(|table| Renumbered { has_diverged, ..table }),
             spared,
+            removed: Records::default(),
             deletes: own.into_iter().flat_map(|keys| view.deletes(keys)).collect(),
             recoveries,
             has_diverged,
         })
+    }
+
+    pub fn read_removed(&mut self, piece: &Piece) -> Result {
+        if self.renumbered.is_none() {
+            let part = self.view.read_removed(&piece.keys)?;
+            part.records().for_each(|(key, value)| _ = self.removed.push(Record::new(key, Some(value))));
+        }
+        Ok(())
+    }
+
+    /// Whether it had this very record, until somebody deleted it.
+    pub fn has_seen_delete_of(&self, key: &[u8], value: Option<&[u8]>) -> bool {
+        self.removed.get(key).is_some_and(|record| record.value == value) && self.lacks_only_deleted(key)
     }
 
     /// Returns the first of `keys` that it has up to one revision.
