@@ -1,7 +1,7 @@
 //! Seeded stories of tables, backups, recoveries and a fork, whose merges are judged by a model.
 //!
 //! Each change has a time, which is also the value that a put writes. A history has the last change of each key, and a backup or a
-//! survivor is a copy of one.
+//! survivor is a copy of one. `SEED=6` adds that to every seed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
