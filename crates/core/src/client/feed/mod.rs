@@ -112,12 +112,14 @@ pub struct Span {
     asked_at: Time,
     /// Those of the pages that have led to it, one after the other.
     crossings: Crossings,
+    /// The number of the walk whose pages it may take. None of its keys has been read since those began to be fetched.
+    walk: Option<u32>,
 }
 
 impl Span {
     fn new(keys: Fences, due: Time, pace: Pace, complete_to: Option<Time>) -> Span {
-        let (group, last_depot, is_down, crossings) = Default::default();
-        Span { keys, due, pace, group, last_depot, is_down, complete_to, asked_at: due, crossings }
+        let (group, last_depot, is_down, crossings, walk) = Default::default();
+        Span { keys, due, pace, group, last_depot, is_down, complete_to, asked_at: due, crossings, walk }
     }
 
     pub fn keys(&self) -> &Fences {
@@ -296,8 +298,7 @@ impl Poller {
         if is_watched && self.until == Until::Dropped && (is_first || pause == LONGEST_PAUSE) {
             self.release(span);
         } else {
-            let (group, crossings) = (Some(page.group), Crossings::default());
-            self.repeat(Span { due: now + pause, group, is_down: false, crossings, ..span });
+            self.repeat(Span { due: now + pause, group: Some(page.group), is_down: false, ..span });
         }
         // Only a group of format 10 says what it has forgotten.
         if page.removals.as_ref().is_some_and(|removals| removals.forgotten.is_some()) {
@@ -315,13 +316,7 @@ impl Poller {
         self.split_off(&mut span, end.map(|end| &end[..]), now);
         let keys = span.keys.clone();
         self.held_back.insert(keys.low.clone(), keys.clone());
-        self.repeat(Span {
-            due: now + LONGEST_PAUSE,
-            group: None,
-            is_down: true,
-            crossings: Crossings::default(),
-            ..span
-        });
+        self.repeat(Span { due: now + LONGEST_PAUSE, group: None, is_down: true, ..span });
         keys
     }
 
@@ -343,7 +338,11 @@ impl Poller {
         if let Some(end) = end.filter(|end| span.keys.contains(end)) {
             let high = std::mem::replace(&mut span.keys.high, High::Key(end.into()));
             let keys = Fences { low: end.into(), high };
-            self.add(Span { crossings: span.crossings, ..Span::new(keys, now, span.pace, span.complete_to) });
+            self.add(Span {
+                crossings: span.crossings,
+                walk: span.walk,
+                ..Span::new(keys, now, span.pace, span.complete_to)
+            });
         }
     }
 
@@ -353,6 +352,7 @@ impl Poller {
             self.ended_complete_to = self.ended_complete_to.min(span.complete_to);
             return;
         }
+        (span.crossings, span.walk) = Default::default();
         let left = self.waiting.range::<Key, _>(..&span.keys.low).next_back().map(|(_, left)| left);
         let left = left.filter(|left| left.keys.high.is(&span.keys.low));
         let right = span.keys.high.key().and_then(|high| self.waiting.get(high));

@@ -318,6 +318,7 @@ impl Poller {
             |span: &&Span| !span.is_down && span.complete_to.is_none() && self.cursor.knows_place(&span.keys);
         for low in Vec::from_iter(self.waiting.values().filter(is_unread).map(|span| span.keys.low.clone())) {
             let span = self.remove(&low);
+            self.sweeps.ahead.take_if(|_| span.walk == Some(self.sweeps.walks));
             self.release(span);
         }
         // A watch tells only of changes since some revision, and these keys have none.
@@ -343,7 +344,11 @@ impl Poller {
         if span.crossings.count() <= sweeps.sweeping.few_extents || now < sweeps.may_sweep_at {
             return Ok(None);
         }
-        let Some((ahead, _)) = sweeps.ahead.as_mut().filter(|(ahead, _)| ahead.rest().contains(low)) else {
+        // The pages that an earlier walk has left over may be older than what the reader has been given since.
+        let is_own = span.walk == Some(sweeps.walks);
+        let Some((ahead, _)) =
+            sweeps.ahead.as_mut().filter(|(ahead, _)| is_own && ahead.rest().contains(low))
+        else {
             // A piece with a receipt of its own was once a single extent.
             let (keys, since) = self.cursor.first_place(&span.keys);
             let is_long = keys == span.keys || self.cursor.seen(&keys).receipts().is_empty();
@@ -362,6 +367,7 @@ impl Poller {
                 sweeps.ahead =
                     Some((ReadAhead::new(read, sweeps.sweeping.ahead_bytes), self.cursor.seen(&keys)));
                 sweeps.walks += 1;
+                span.walk = Some(sweeps.walks);
             }
             return Ok(None);
         };

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Record, Records, Revision};
-use rightlink_wire::Epoch;
+use rightlink_wire::{Epoch, Groups, Outcome, Swept};
 
 use super::*;
 
@@ -196,4 +196,28 @@ fn a_cursor_that_is_cut_or_has_a_flipped_bit_is_refused() {
         flipped[bit / 8] ^= 1 << (bit % 8);
         assert!(Cursor::decode(&flipped).is_err() && Cursor::decode(&bytes[..bit / 8]).is_err());
     }
+}
+
+/// Bug 774. The group's answer to the first walk comes too late for it.
+#[test]
+fn a_walk_takes_no_page_that_was_fetched_for_an_earlier_one() {
+    let sweeping = Sweeping { few_extents: 0, ahead_bytes: 1 << 20, many_pieces: usize::MAX };
+    let mut poller = Poller::sweeping(Cursor::new(b"", None), Until::Dropped, sweeping);
+    let walk = |poller: &mut Poller, revision| {
+        for end in [Some("m".into()), None] {
+            let now = poller.queues[0].wake_at();
+            let Poll { span, answer, .. } = poller.poll(now).unwrap();
+            let page = answer.map_or_else(|| page(end, revision), |(ahead, _)| *ahead);
+            assert_eq!(page.next_revision, Revision(revision), "the feed has gone back");
+            poller.handle_page(now, span, &page, None).unwrap();
+        }
+    };
+    walk(&mut poller, 5);
+    let groups = Groups { groups: vec![GroupId(1)], keys: Fences::new(b"m", None), coverage: 0 };
+    let late = vec![("m".into(), Outcome::Changes(page(None, 4).into()))];
+    for swept in [Swept::Groups(groups), Swept::Pages { pages: late, next: None }] {
+        let SweepPoll { ticket, .. } = poller.poll_sweep(Time::ZERO).unwrap();
+        poller.handle_swept(Time::ZERO, ticket, swept, None).unwrap();
+    }
+    walk(&mut poller, 6);
 }
