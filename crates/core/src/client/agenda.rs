@@ -26,6 +26,8 @@ pub enum Event {
     Budget,
     /// A [scout](super::detours) for this group is answered, or the group has a new leader.
     Scouted(GroupId),
+    /// New writes come to shut out one that was abandoned.
+    ShutOut,
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.

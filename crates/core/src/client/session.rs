@@ -1,7 +1,9 @@
 //! The client's half of "a retried write applies at most once": the ids of its writes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_tree::Fences;
 use rightlink_wire::{Nonce, SessionId, Stamp, WriteId};
 use siphasher::sip::SipHasher24;
 
@@ -18,6 +20,9 @@ pub struct Session {
     id: SessionId,
     pub secret: [u8; 16],
     unsettled: Numbered<()>,
+    /// The keys of the abandoned writes that may still land, by their numbers. Each follows one that is unsettled, so
+    /// `settled_below` cannot yet shut it out.
+    loose: BTreeMap<u64, Fences>,
     stamp: Stamp,
     stamp_expires: Time,
     /// How many [nonces](Session::next_nonce) it has drawn.
@@ -30,6 +35,7 @@ impl Session {
             id,
             secret: [0; 16],
             unsettled: Numbered::starting_at(1),
+            loose: BTreeMap::new(),
             stamp: Stamp::default(),
             stamp_expires: Time::ZERO,
             nonces: 0,
@@ -88,8 +94,27 @@ impl Session {
         SipHasher24::new_with_key(&self.secret).hash(words.as_flattened()).into()
     }
 
-    /// The write will not be sent again, whatever became of it.
-    pub fn settle(&mut self, id: WriteId) {
+    /// Notes that nobody waits for this write any more, although it may still land on these keys. It must then be settled.
+    pub fn abandon(&mut self, id: WriteId, keys: Fences) {
+        self.loose.insert(id.number, keys);
+    }
+
+    /// Whether a new write of these keys could still be replaced by one that was abandoned.
+    #[inline]
+    pub fn could_overtake(&self, keys: impl FnOnce() -> Option<Fences>) -> bool {
+        !self.loose.is_empty() && keys().is_some_and(|keys| self.loose.values().any(|it| it.overlaps(&keys)))
+    }
+
+    /// Notes that the write will not be sent again, whatever became of it. Returns whether new writes now shut out more
+    /// of the abandoned ones.
+    pub fn settle(&mut self, id: WriteId) -> bool {
         self.unsettled.take(id.number);
+        let loose = self.loose.len();
+        while let Some(first) = self.loose.first_entry()
+            && self.unsettled.first().is_none_or(|(unsettled, ())| *first.key() < unsettled)
+        {
+            first.remove();
+        }
+        self.loose.len() < loose
     }
 }

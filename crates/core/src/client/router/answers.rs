@@ -230,10 +230,11 @@ impl<T> Router<T> {
                         None,
                     );
                 };
-                self.session.settle(outdated);
+                self.settle(outdated);
             }
             failure.kind = FailureKind::Busy;
         }
+        let operation = &mut self.operations[slot.0];
         // The first attempt may have been doubted only because a later one has overtaken it.
         if failure.kind == FailureKind::Forgotten
             && operation.written_in.is_some_and(|(first, last)| attempt.request == first && first != last)

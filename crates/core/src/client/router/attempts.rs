@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Op, Outcome, Receipt, Request, Route, Validity};
+use rightlink_wire::{Op, Outcome, Receipt, Request, Route, Validity, WriteId};
 
 use super::Router;
 use super::rollbacks::{first_row_of, to_present};
@@ -52,11 +52,25 @@ impl<T> Router<T> {
             Step::Try if matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag)) => {
                 self.give_up(now, slot)
             }
+            Step::Try if self.could_be_overtaken(&operation.op) => {
+                self.schedule(now, slot, Time::NEVER, Some(Event::ShutOut));
+            }
             Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
                 self.schedule(now, slot, hold_until, Some(Event::Stamp));
             }
             Step::Try if self.must_pay(slot) => self.retry(now, slot),
             Step::Try => self.try_somewhere(now, slot),
+        }
+    }
+
+    /// Whether this is a new write which an abandoned one could still replace. It waits for the writes before that one to end.
+    fn could_be_overtaken(&self, op: &Op) -> bool {
+        matches!(op, Op::Write { id: None, write } if self.session.could_overtake(|| write.declaration().keys.span()))
+    }
+
+    pub(super) fn settle(&mut self, id: WriteId) {
+        if self.session.settle(id) {
+            self.wake_all(self.agenda.awaiting(Event::ShutOut).collect());
         }
     }
 
@@ -301,8 +315,8 @@ impl<T> Router<T> {
         }
     }
 
-    /// Ends the [abandoned](Router::abandoning_if) operations without waiting for their answers. That settles their ids, so
-    /// every later write shuts them out.
+    /// Ends the [abandoned](Router::abandoning_if) operations without waiting for their answers. A later write of the same
+    /// keys is then sent only once its id shuts them out.
     pub fn give_up_abandoned(&mut self, now: Time) {
         let is_abandoned = |operation: &Operation<T>| matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag));
         let slots = self.operations.iter().filter(|(_, operation)| is_abandoned(operation));
@@ -345,10 +359,16 @@ impl<T> Router<T> {
         for attempt in &operation.open {
             self.connections.forget(attempt.peer, attempt.request);
         }
-        if let Op::Write { id: Some(id), .. } = operation.op
+        if let Op::Write { id: Some(id), ref write } = operation.op
             && !operation.has_foreign_id
         {
-            self.session.settle(id);
+            if matches!(result, Err(Error::Unknown(_)))
+                && matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag))
+                && let Some(keys) = write.declaration().keys.span()
+            {
+                self.session.abandon(id, keys);
+            }
+            self.settle(id);
         }
         let tag = match operation.purpose {
             Purpose::Caller(tag) => tag,

@@ -7,9 +7,9 @@ use rightlink_wire::{Failure, FailureKind, Op, SessionId, Stamp, Write, WriteId}
 
 use super::world::*;
 use crate::Time;
-use crate::client::Error;
 use crate::client::connections::Peer;
 use crate::client::operation::{Attempt, Operation, Purpose};
+use crate::client::{Error, Router};
 
 fn locates(world: &World) -> usize {
     world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Locate { .. })).count()
@@ -81,6 +81,26 @@ fn a_slow_write_holds_back_settled_below() {
     let ids: Vec<_> =
         world.sent.iter().filter_map(write_id).map(|id| (id.number, id.settled_below)).collect();
     assert_eq!(ids, [(2, 2), (3, 2), (4, 2), (5, 5)]);
+}
+
+/// Bug 772.
+#[test]
+fn a_write_is_sent_only_once_it_shuts_out_an_abandoned_one_of_its_key() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(50);
+    world.submit(put("another task's"));
+    world.pass(1);
+    world.submit(Op::Write { id: None, write: Write::Clear { from: "k".into(), to: Some("l".into()) } });
+    world.pass(0);
+    let router = std::mem::replace(&mut world.router, Router::new(0, &[]));
+    world.router = router.abandoning_if(|&(tag, _)| tag == 3);
+    world.router.give_up_abandoned(world.now);
+    let (same, other) = (world.submit(put("key")), world.submit(put("other")));
+    assert!(world.finish(other).is_ok() && world.finish(same).is_ok());
+    let ids = Vec::from_iter(world.sent.iter().filter_map(|sent| {
+        Some((&sent.request.op.key()?[..], write_id(sent)?.number, write_id(sent)?.settled_below))
+    }));
+    assert_eq!(ids[1..], [(&b"k"[..], 3, 2), (b"other", 4, 2), (b"key", 5, 4)]);
 }
 
 #[test]
