@@ -1,88 +1,153 @@
 //! Waiting out the writes of a command that was killed, and so could not [do that itself](crate::ending).
 //!
-//! Before a write leaves, its command notes in a file until when that may land. It holds a lock on the file, and removes it as it
-//! ends. So a file that nobody holds is a killed command's. The files are kept with this user's marks, which a reboot clears.
+//! A command that writes keeps a *note*: a socket whose name says until when its writes may land. It answers whoever connects, and
+//! removes the note as it ends. So a note that gives no answer is a killed command's. A lock would not do, since a dying process
+//! keeps its locks until its memory is freed. The notes are kept with this user's marks, which a reboot clears.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::fs;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rightlink_client::ClusterId;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::failure::{Exit, Result};
 use crate::output;
 use crate::runtime::block_on;
 use crate::target::Target;
 
-const EXTENSION: &str = "writing";
-/// A note reaches this much further than it must, so that a busy command seldom writes another.
+const EXTENSION: &str = ".note";
+/// A note reaches this much further than it must, so that a busy command seldom renames it.
 const SLACK: Duration = Duration::from_millis(200);
+/// A note that has lapsed is left for so long, since its command may only be idle.
+const KEPT_FOR: Duration = Duration::from_secs(600);
 
-static OWN: Mutex<Option<Note>> = Mutex::new(None);
+static OWN: Mutex<Own> = Mutex::new(Own { has_waited: false, note: None });
 
-/// This command's file. It holds a reading of the monotonic clock, in milliseconds.
+struct Own {
+    has_waited: bool,
+    note: Option<Note>,
+}
+
+/// This command's note.
 struct Note {
     path: PathBuf,
-    file: File,
     until: Instant,
 }
 
-fn folder() -> Option<PathBuf> {
-    rightlink_disk::mark_dir().ok()?
+fn own() -> MutexGuard<'static, Own> {
+    OWN.lock().expect("nothing panics under this lock")
 }
 
 fn uptime() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().expect("the monotonic clock is not negative")
 }
 
-/// Notes that a write is about to leave for `cluster`, and may land until `lapses_at`. A computer that has no place for the note
-/// still writes.
-pub fn note_write(cluster: ClusterId, lapses_at: Instant) {
-    let mut own = OWN.lock().expect("nothing panics under this lock");
-    if own.is_none() {
-        *own = Note::create(cluster);
-    }
-    if let Some(note) = own.as_mut().filter(|note| note.until < lapses_at) {
-        note.until = lapses_at + SLACK;
-        let until = note.until.saturating_duration_since(Instant::now()) + uptime();
-        _ = note.file.write_all_at(&(until.as_millis() as u64).to_le_bytes(), 0);
-    }
+/// Readies a command to write: waits out the killed ones, and makes its own note. Call it before the command reads what it will change.
+pub fn prepare_to_write(target: &Target) -> Result {
+    wait_out(|| cluster_of(target));
+    let note =
+        Note::create(None, Instant::now()).map_err(|error| Exit::Refused.because(cannot_note(&error)))?;
+    *own() = Own { has_waited: true, note };
+    Ok(())
 }
 
-impl Note {
-    fn create(cluster: ClusterId) -> Option<Note> {
-        let path = folder()?.join(format!("{cluster}-{:016x}.{EXTENSION}", rand::random::<u64>()));
-        let file = File::create_new(&path).ok()?;
-        file.lock().ok().map(|()| Note { path, file, until: Instant::now() })
+fn cannot_note(error: &io::Error) -> String {
+    format!(
+        "cannot note this command's writes in /dev/shm or /run, where the next would look if it were killed: {error}."
+    )
+}
+
+/// Notes that a write is about to leave for `cluster`, and may land until `lapses_at`. Every write of every command comes here.
+pub fn note_write(cluster: ClusterId, lapses_at: Instant) {
+    let mut own = own();
+    let is_first = !std::mem::replace(&mut own.has_waited, true);
+    if is_first {
+        wait_out(|| Some(cluster));
+    }
+    let until = lapses_at + SLACK;
+    if is_first
+        || own
+            .note
+            .as_mut()
+            .is_some_and(|note| note.until < lapses_at && note.extend(cluster, until).is_err())
+    {
+        own.note = Note::create(Some(cluster), until)
+            .inspect_err(|error| output::note(cannot_note(error)))
+            .unwrap_or_default();
     }
 }
 
 /// Says that none of this command's writes can land any more.
 pub fn withdraw_note() {
-    if let Some(note) = OWN.lock().expect("nothing panics under this lock").take() {
+    if let Some(note) = own().note.take() {
         _ = fs::remove_file(note.path);
     }
 }
 
-/// Returns once no write can land that a killed command of this user and computer has sent to the cluster of `target`.
-pub fn wait_out(target: &Target) {
-    let files = folder().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten().flatten();
-    let notes =
-        files.map(|file| file.path()).filter(|path| path.extension().is_some_and(|it| it == EXTENSION));
-    let pending = Vec::from_iter(
-        notes.filter_map(|path| Some((pending_until(&File::open(&path).ok()?, &path)?, path))),
-    );
-    if pending.is_empty() {
+impl Note {
+    /// Takes the first place that has room for a name. Returns `None` on a computer that has no such place at all.
+    fn create(cluster: Option<ClusterId>, until: Instant) -> io::Result<Option<Note>> {
+        let mut failure = None;
+        for dir in rightlink_disk::mark_dirs() {
+            match dir.and_then(|dir| Note::create_in(&dir, cluster, until)) {
+                Ok(note) => return Ok(Some(note)),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        failure.map_or(Ok(None), Err)
+    }
+
+    fn create_in(dir: &Path, cluster: Option<ClusterId>, until: Instant) -> io::Result<Note> {
+        let path = dir.join(name_of(cluster, until));
+        let listener = UnixListener::bind(&path)?;
+        let answer =
+            move || listener.incoming().map_while(io::Result::ok).for_each(|mut it| _ = it.write(b"."));
+        std::thread::Builder::new().spawn(answer)?;
+        Ok(Note { path, until })
+    }
+
+    fn extend(&mut self, cluster: ClusterId, until: Instant) -> io::Result<()> {
+        let path = self.path.with_file_name(name_of(Some(cluster), until));
+        fs::rename(&self.path, &path).map(|()| *self = Note { path, until })
+    }
+}
+
+/// The name has all that the note says, so a folder with no room for data still takes it. Its time is the monotonic clock's.
+fn name_of(cluster: Option<ClusterId>, until: Instant) -> String {
+    let millis = (until.saturating_duration_since(Instant::now()) + uptime()).as_millis();
+    let cluster = cluster.map(|cluster| cluster.to_string()).unwrap_or_default();
+    format!("{cluster}-{millis}-{:016x}{EXTENSION}", rand::random::<u64>())
+}
+
+/// Returns the cluster and the time of a note whose writes may still land. One that has long lapsed is removed.
+fn read_name(path: &Path) -> Option<(ClusterId, Duration)> {
+    let mut fields = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?.split('-');
+    let (cluster, until) = (fields.next()?, Duration::from_millis(fields.next()?.parse().ok()?));
+    if until + KEPT_FOR < uptime() {
+        _ = fs::remove_file(path);
+    }
+    Some((cluster.parse().ok()?, until)).filter(|_| until > uptime())
+}
+
+/// Returns once no write can land that a killed command of this user and computer has sent to the cluster.
+fn wait_out(cluster: impl FnOnce() -> Option<ClusterId>) {
+    let files = rightlink_disk::mark_dirs().flatten().flat_map(fs::read_dir).flatten().flatten();
+    let notes = Vec::from_iter(files.filter_map(|file| Some((read_name(&file.path())?, file.path()))));
+    if notes.is_empty() {
         return;
     }
     // If no machine says which cluster this is, it may be any.
-    let prefix = cluster_of(target).map(|cluster| format!("{cluster}-")).unwrap_or_default();
-    let is_ours =
-        |path: &Path| path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&prefix));
-    let until = pending.iter().filter(|(_, path)| is_ours(path)).map(|&(until, _)| until).max();
-    if let Some(left) = until.and_then(|until| until.checked_sub(uptime())) {
+    let ours = cluster();
+    let killed = notes.iter().filter(|((theirs, until), path)| {
+        ours.is_none_or(|ours| ours == *theirs) && is_of_killed_command(path, *until)
+    });
+    if let Some(left) =
+        killed.map(|&((_, until), _)| until).max().and_then(|until| until.checked_sub(uptime()))
+    {
         let seconds = left.as_millis().div_ceil(1000);
         output::note(format!(
             "Waiting {seconds} s, until the writes of a command that was killed can no longer land."
@@ -91,20 +156,14 @@ pub fn wait_out(target: &Target) {
     }
 }
 
-/// Returns the time in a killed command's note, if that lies ahead. A note whose time has passed is removed.
-fn pending_until(file: &File, path: &Path) -> Option<Duration> {
-    let mut millis = [0; 8];
-    // An empty file may be about to be locked.
-    file.read_exact_at(&mut millis, 0).ok()?;
-    file.try_lock_shared().ok()?;
-    // Its command may have removed it and ended since it was opened.
-    file.metadata().ok().filter(|about| about.nlink() > 0)?;
-    file.read_exact_at(&mut millis, 0).ok()?;
-    let until = Some(Duration::from_millis(u64::from_le_bytes(millis))).filter(|&until| until > uptime());
-    if until.is_none() {
-        _ = fs::remove_file(path);
-    }
-    until
+/// Waits until the note's command answers or is gone. One that is stopped does neither, and is waited for `until` its writes lapse.
+fn is_of_killed_command(path: &Path, until: Duration) -> bool {
+    let answer = UnixStream::connect(path).and_then(|mut stream| {
+        stream.set_read_timeout(Some(until.checked_sub(uptime()).ok_or(ErrorKind::TimedOut)?))?;
+        stream.read_exact(&mut [0])
+    });
+    // Only a command that was running can have renamed or removed it.
+    answer.is_err() && path.exists()
 }
 
 /// Returns the id that was given, or else that of the trial at the address.
@@ -115,13 +174,34 @@ fn cluster_of(target: &Target) -> Option<ClusterId> {
     binding.cluster()
 }
 
-#[test]
-fn a_note_that_is_withdrawn_while_it_is_being_read_is_not_waited_for() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("note");
-    fs::write(&path, u64::MAX.to_le_bytes()).unwrap();
-    let file = File::open(&path).unwrap();
-    assert!(pending_until(&file, &path).is_some());
-    fs::remove_file(&path).unwrap();
-    assert_eq!(pending_until(&file, &path), None);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    /// Bug 771.
+    #[test]
+    fn a_note_needs_no_room_and_is_not_waited_for_while_its_command_runs() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut note = Note::create_in(dir.path(), None, Instant::now()).unwrap();
+        assert_eq!(read_name(&note.path), None);
+        note.extend(ClusterId(7), Instant::now() + HOUR).unwrap();
+        let (cluster, until) = read_name(&note.path).unwrap();
+        assert_eq!((cluster, fs::metadata(&note.path).unwrap().len()), (ClusterId(7), 0));
+        assert!(until > uptime() + HOUR / 2 && !is_of_killed_command(&note.path, until));
+    }
+
+    /// Bug 771. A dying process has its files open, and runs none of its code.
+    #[test]
+    fn a_note_that_gives_no_answer_is_waited_for_unless_it_has_been_withdrawn() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("note");
+        let dying = UnixListener::bind(&path).unwrap();
+        assert!(is_of_killed_command(&path, uptime() + Duration::from_millis(20)));
+        drop(dying);
+        assert!(is_of_killed_command(&path, uptime() + Duration::from_secs(1)));
+        fs::remove_file(&path).unwrap();
+        assert!(!is_of_killed_command(&path, uptime() + HOUR));
+    }
 }

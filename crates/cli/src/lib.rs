@@ -83,14 +83,25 @@ fn run() -> failure::Result {
     target.take_ids_of_machines(&program(), &matches);
     files::make_room();
     if !matches!(command, Command::Node(_) | Command::Proxy(_) | Command::Demo(_)) {
-        ending::catch_signals();
+        rightlink_client::under_way::tell_of_writes(killed::note_write);
+        // The benchmark does not wait for its writes when it is interrupted, so it must leave its note.
+        if !matches!(command, Command::Bench(_)) {
+            ending::catch_signals();
+        }
     }
+    // A command that is missing here waits all the same, but only as its first write leaves.
     if matches!(
         command,
-        Command::Put(_) | Command::Delete(_) | Command::Expire(_) | Command::Import(_) | Command::Restore(_)
+        Command::Put(_)
+            | Command::Delete(_)
+            | Command::Atomic(_)
+            | Command::Expire(_)
+            | Command::Import(_)
+            | Command::Restore(_)
+            | Command::Rewind(_)
+            | Command::Bench(_)
     ) {
-        killed::wait_out(&target);
-        rightlink_client::under_way::tell_of_writes(killed::note_write);
+        killed::prepare_to_write(&target)?;
     }
     command.run(&target)
 }

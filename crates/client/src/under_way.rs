@@ -74,8 +74,10 @@ pub fn tell_of_writes(listener: fn(ClusterId, Instant)) {
     _ = LISTENER.set(listener);
 }
 
+/// Tells that listener of an attempt. It is public for `rightlink bench`, which drives routers of its own.
+#[doc(hidden)]
 #[inline]
-pub(crate) fn announce_write(describe: impl FnOnce() -> Option<(ClusterId, Instant)>) {
+pub fn announce_write(describe: impl FnOnce() -> Option<(ClusterId, Instant)>) {
     if let Some(listener) = LISTENER.get()
         && let Some((cluster, lapses_at)) = describe()
     {

@@ -48,7 +48,7 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, Recovered
 use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
-pub use crate::identity::mark::{mark_dir, mark_path, mark_path_in, uptime};
+pub use crate::identity::mark::{mark_dir, mark_dirs, mark_path, mark_path_in, uptime};
 pub use crate::identity::shows_unfit_place;
 use crate::identity::watermark::Watermark;
 pub use crate::identity::watermark::{linked_watermark, watermark_path};

@@ -40,6 +40,8 @@ pub struct ClusterDriver {
     last_trouble: Option<String>,
     events: Vec<(Owner, Event)>,
     effects: Vec<Effect<Ticket>>,
+    /// It has announced that its writes may land until then.
+    announced_until: Time,
 }
 
 struct Client {
@@ -77,6 +79,7 @@ impl ClusterDriver {
             last_trouble: None,
             events: Vec::new(),
             effects: Vec::new(),
+            announced_until: Time::ZERO,
         })
     }
 
@@ -176,11 +179,23 @@ impl ClusterDriver {
             }
             Effect::Send(connection, mut request) => {
                 self.table.iter().for_each(|(_, scope)| request.scope = scope.clone());
+                self.announce_writes(self.clients[client].router.writes_lapse_by());
                 (connection, self.links.send(now, owner(connection), &request))
             }
         };
         if let Err(error) = outcome {
             self.fail_link(now, owner(connection), &error);
+        }
+    }
+
+    /// Has a later command wait for the writes so far, should this one be killed. It looks ahead, so as to do that seldom.
+    fn announce_writes(&mut self, lapse_by: Time) {
+        if lapse_by > self.announced_until
+            && let Some(cluster) = self.links.binding.cluster()
+        {
+            self.announced_until = lapse_by + Duration::from_millis(200);
+            let until = self.epoch + (self.announced_until - Time::ZERO);
+            rightlink_client::under_way::announce_write(|| Some((cluster, until)));
         }
     }
 

@@ -184,6 +184,35 @@ fn a_command_waits_out_the_writes_of_one_that_was_killed_before_it() {
     }
 }
 
+/// Bug 770.
+#[test]
+fn atomic_and_rewind_wait_out_a_killed_command_and_are_waited_out() {
+    let cluster = Cluster::up(1, "");
+    let (machine, steps) = (cluster.local.address(0), cluster.dir().join("steps"));
+    std::fs::write(&steps, r#"{"put": "k", "value": "atomic"}"#).unwrap();
+    for words in ["table create t --key bytes --atomic", "put k old --table t"] {
+        cluster.run(words).succeeds();
+    }
+    let snapshot = cluster.run("snapshot --table t").succeeds();
+    let rewind = format!("rewind {} --yes --revert-writes SAVED", snapshot.trim());
+    let start = |words: &str| {
+        let saved = cluster.dir().join(rand::random::<u64>().to_string());
+        let mut command =
+            cluster.command(&format!("{} --table t", words.replace("SAVED", saved.to_str().unwrap())));
+        command.stdin(std::fs::File::open(&steps).unwrap()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    for (first, second) in [("atomic", &rewind[..]), (&rewind, "atomic")] {
+        cluster.run("delete k --table t").succeeds();
+        let (relay, delayed) = start_delaying(&machine);
+        let mut command = start(&format!("{first} --timeout 3s --cluster {relay}"));
+        let late = delayed.recv_timeout(PATIENCE);
+        command.kill().and_then(|()| command.wait()).unwrap();
+        assert!(start(second).wait().unwrap().success());
+        let outcome = RawConnection::open(&machine).deliver(&late.unwrap()).outcome;
+        assert!(matches!(&outcome, Outcome::Failed(failure) if failure.is_lapsed()), "{first}: {outcome:?}");
+    }
+}
+
 /// A restore gives each write twelve timeouts, to outlast an outage.
 #[test]
 fn a_restore_that_was_killed_is_waited_out_for_one_timeout() {

@@ -35,20 +35,25 @@ pub fn mark_path_in(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathB
 
 /// Returns the directory of this user's marks, if the system has a place that a reboot clears.
 pub fn mark_dir() -> io::Result<Option<PathBuf>> {
+    mark_dirs().next().transpose()
+}
+
+/// Makes this user's directory in each such place, the best first.
+pub fn mark_dirs() -> impl Iterator<Item = io::Result<PathBuf>> {
     let user = rustix::process::geteuid().as_raw();
-    for base in ["/dev/shm", &format!("/run/user/{user}"), "/run"] {
-        let dir = Path::new(base).join(format!("rightlink-{user}"));
-        let found = match DirBuilder::new().mode(0o700).create(&dir) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => fs::symlink_metadata(&dir),
-        };
-        match found {
-            Ok(about) if is_private(&about) => return Ok(Some(dir)),
-            Err(error) if !super::shows_unfit_place(&error) => return Err(error),
-            _ => {}
-        }
-    }
-    Ok(None)
+    ["/dev/shm".into(), format!("/run/user/{user}"), "/run".into()].into_iter().filter_map(
+        move |base: String| {
+            let dir = Path::new(&base).join(format!("rightlink-{user}"));
+            let found = match DirBuilder::new().mode(0o700).create(&dir) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+                _ => fs::symlink_metadata(&dir),
+            };
+            match found {
+                Ok(about) => is_private(&about).then_some(Ok(dir)),
+                Err(error) => (!super::shows_unfit_place(&error)).then_some(Err(error)),
+            }
+        },
+    )
 }
 
 /// Anyone can take the name of the marks' directory first, and could then forge marks.
