@@ -4,7 +4,7 @@
 //! whole leaves, whose fences may be a neighbour's keys.
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Outcome, Response, ordinary_keys};
+use rightlink_wire::{Outcome, Response, Route, ordinary_keys};
 
 use crate::{Grant, Pass, Role};
 
@@ -27,10 +27,12 @@ impl Pass {
     /// Narrows every range of the response. A narrower route is as good a hint for its keys.
     #[inline]
     pub fn conceal(&self, response: &mut Response) {
-        response.route = response.route.take().and_then(|mut route| {
-            route.fences = self.narrow(route.fences.clone())?;
-            Some(route)
-        });
+        if let Some(route) = &mut response.route {
+            let Route { fences, neighbours, group: _, leader: _, replicas: _ } = &mut **route;
+            // A route for no keys still names machines to ask.
+            *fences = self.narrow(fences.clone()).unwrap_or_else(|| Fences::new(&[], Some(&[])));
+            neighbours.retain_mut(|(keys, _)| self.narrow(keys.clone()).map(|own| *keys = own).is_some());
+        }
         match &mut response.outcome {
             Outcome::Located { path } => path
                 .retain_mut(|fact| self.narrow(fact.fences.clone()).map(|own| fact.fences = own).is_some()),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_client::ScanKey;
 use rightlink_gateway::proto;
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Outcome, Response};
+use rightlink_wire::{Op, Outcome, Request, Response};
 
 use super::intruder::Intruder;
 use super::{get, issue, start_of};
@@ -16,7 +16,15 @@ fn ranges_in(response: Response) -> Vec<Fences> {
         Outcome::Failed(failure) => Vec::from_iter(failure.range),
         _ => Vec::new(),
     };
-    named.into_iter().chain(response.route.map(|route| route.fences)).collect()
+    let routed = response.route.into_iter().flat_map(|route| {
+        route
+            .neighbours
+            .into_iter()
+            .map(|(keys, _)| keys)
+            .chain([route.fences])
+            .filter(|keys| !keys.is_empty())
+    });
+    named.into_iter().chain(routed).collect()
 }
 
 /// Depot 17 is empty, so the leaf that has its keys is a neighbour's too.
@@ -51,4 +59,35 @@ async fn routes_paths_and_refusals_end_at_a_scanners_depots() {
     let refusal = web.begin("Get", &request, true).await.unwrap().await.unwrap();
     let message = refusal.headers()["grpc-message"].to_str().unwrap();
     assert!(message.starts_with("refused:%2017..18:"), "{message}");
+}
+
+/// Bugs 803 and 811.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_scanner_is_told_of_the_machines_and_of_no_range_beside_its_own() {
+    let cluster = Cluster::up(3, "--secure --leaf-records 8");
+    let key = |depot, parcel: u32| -> Bytes { ScanKey::new(depot, 5, format!("1Z{parcel:03}")).encode() };
+    let keys = (16..=18).flat_map(|depot| (0..50).map(move |parcel| key(depot, parcel)));
+    put_all(&cluster.client().await, &keys.map(|key| (key.clone(), value_of(&key))).collect()).await;
+    let line_of = |dir: &std::path::Path| Intruder::new(&cluster, 0, Some(dir)).connect().unwrap();
+    let mut lines =
+        [cluster.local.admin_dir().unwrap(), issue(&cluster, "gate", "scanner:17")].map(|dir| line_of(&dir));
+    let mut ask = |who: usize, op| {
+        let request = Request { wants_neighbours: true, ..Request::new(1, op) };
+        lines[who].write(|out| request.encode_frame(out)).unwrap();
+        Response::decode(lines[who].frame().unwrap()).unwrap()
+    };
+    let depot = Fences::new(&start_of(17), Some(&start_of(18)));
+    let shown = eventually("a route has neighbours outside the depot", async || {
+        let group = ask(0, get(&key(17, 25))).route?.group;
+        cluster.run(&format!("move 16/5/1Z025 --to {}", if group.0 == 1 { 2 } else { 1 }));
+        let [before, shown, after] = [0, 1, 0].map(|who| ask(who, get(&key(17, 25))));
+        let has_others =
+            |it: Response| it.route.is_some_and(|it| it.neighbours.iter().any(|it| !depot.encloses(&it.0)));
+        (has_others(before) && has_others(after)).then(|| ranges_in(shown)).filter(|it| !it.is_empty())
+    })
+    .await;
+    assert!(shown.iter().all(|range| depot.encloses(range)), "{shown:?}");
+
+    let route = ask(1, Op::Locate { key: key(16, 0) }).route.expect("it names the machines");
+    assert!(route.fences.is_empty() && route.neighbours.is_empty() && route.replicas.len() == 3, "{route:?}");
 }
