@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::client::mismatch;
 use crate::driver::Answer;
+use crate::feed_clock::FeedClock;
 use crate::feed_cursors::{decode, encode, pieces_in};
 use crate::{Client, Error, ScanKey, Table};
 
@@ -48,7 +49,7 @@ pub struct Feed {
     pollers: Vec<Poller>,
     /// It began from a cursor, and so its reader may have a copy already.
     is_resumed: bool,
-    began: Instant,
+    clock: FeedClock,
     page_bytes: u32,
     passed: Seen,
     last_covered: Fences,
@@ -129,7 +130,7 @@ impl Client {
             last_covered: Fences::new(&[], Some(&[])),
             pollers: cursors.into_iter().map(|cursor| Poller::sweeping(cursor, until, sweeping)).collect(),
             is_resumed: false,
-            began: Instant::now(),
+            clock: FeedClock::new(SystemTime::now),
             page_bytes: Scan::MAX_BYTES,
             passed: Seen::default(),
             calls: FuturesUnordered::new(),
@@ -313,9 +314,7 @@ impl Feed {
     pub fn complete_to(&self) -> Option<SystemTime> {
         let time =
             self.pollers.iter().map(Poller::complete_to).min()?.filter(|_| self.client.reads_at.is_none())?;
-        // The clocks are read in this order so that a pause between the two makes the result earlier.
-        let wall = SystemTime::now();
-        wall.checked_sub(self.now() - time)
+        self.clock.time_of_day_at(time)
     }
 
     /// Returns into how many ranges its cursor divides its keys.
@@ -369,7 +368,7 @@ impl Feed {
     }
 
     fn now(&self) -> Time {
-        Time::ZERO + self.began.elapsed()
+        self.clock.now()
     }
 
     fn handle_answer(

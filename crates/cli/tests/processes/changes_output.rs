@@ -30,6 +30,25 @@ async fn a_follower_joins_no_line_to_one_that_another_writer_left_unfinished() {
     }
 }
 
+/// Bug 780.
+#[test]
+fn the_cursor_passes_no_line_that_a_local_reader_over_tcp_has_not_read() {
+    let cluster = Cluster::up(1, "");
+    let words = format!("changes --cursor {}", cluster.dir().join("cursor").display());
+    cluster.run("put a first").succeeds();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let output =
+        std::os::fd::OwnedFd::from(std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+    let (mut feed, (reader, _)) =
+        (cluster.command(&words).stdout(output).spawn().unwrap(), listener.accept().unwrap());
+    reader.peek(&mut [0]).unwrap();
+    // This gives it the time to do wrong.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drop(reader);
+    feed.wait().unwrap();
+    assert_eq!(cluster.run(&words).succeeds(), "put\ta\tfirst\n");
+}
+
 #[test]
 fn runs_that_inherit_one_descriptor_remove_an_unfinished_line_too() {
     let cluster = Cluster::up(1, "");

@@ -16,6 +16,8 @@ use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::ioctl::{Getter, Opcode, ioctl};
 use tempfile::NamedTempFile;
 
+use super::local_reader::unread_bytes;
+
 /// Saving the cursor takes a sync, so it is not done for every page.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 /// No event says that a pipe or a socket has become empty, so it is looked at this often.
@@ -125,17 +127,18 @@ pub fn await_pipe(mut is_enough: impl FnMut(u64) -> bool) -> io::Result<bool> {
 fn await_socket(mut is_enough: impl FnMut(u64) -> bool) -> io::Result<bool> {
     let output = io::stdout();
     loop {
-        let has_left_queue = is_enough(queued_in(&output)?);
-        let pause = if has_left_queue { Timespec::default() } else { LOOK_EVERY };
+        // Bytes pass from the first of these queues to the second, so none is overlooked.
+        let has_left_queue = is_enough(queued_in(&output)? + unread_bytes(&output)?);
+        // A reader's socket is gone a moment before this one hears of that, so there is a pause in any case.
         let mut socket = [PollFd::new(&output, PollFlags::empty())];
-        let has_reader = retry_on_intr(|| poll(&mut socket, Some(&pause)))? == 0;
+        let has_reader = retry_on_intr(|| poll(&mut socket, Some(&LOOK_EVERY)))? == 0;
         if has_left_queue || !has_reader {
             return Ok(has_reader);
         }
     }
 }
 
-/// Returns at least the bytes that a local reader has yet to read, or that another computer has yet to acknowledge.
+/// Returns at least the bytes that a Unix socket's reader has yet to read, or that have yet to be acknowledged over TCP.
 #[expect(unsafe_code, reason = "a socket's send queue has no safe interface")]
 fn queued_in(socket: &impl AsFd) -> io::Result<u64> {
     // SAFETY: For a socket this request writes one `int`, and changes nothing.
