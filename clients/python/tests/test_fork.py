@@ -3,17 +3,19 @@
 import asyncio
 import gc
 import multiprocessing
+import shutil
 import subprocess
 import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from cluster import PATIENCE_S, Cluster, until
+from cluster import PATIENCE_S, Cluster, insist, until
 from wiretap import Fate, Wiretap, for_value, value_of
 
-from rightlink import AsyncClient, Client, Invalid, Key
+from rightlink import AsyncClient, Client, Invalid, Key, RolledBack
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 
@@ -123,3 +125,34 @@ asyncio.run(main())
 """
     for run in range(100):
         subprocess.run([sys.executable, "-W", "ignore", "-c", program, str(run % 20 * 50e-6)], check=True)
+
+
+def test_a_child_knows_the_machines_that_its_parent_has_learnt(cluster: Cluster) -> None:
+    """Bug 783."""
+    with Client(cluster.addresses[0]) as client:
+        insist(client, {Key(1, 1, "p"): b"parent"})
+        cluster.kill_one(0)
+        assert exit_code_of(lambda: insist(client, {Key(1, 1, "p"): b"child"})) == 0
+
+
+def test_a_child_is_refused_what_has_been_rolled_back_since_its_parent_wrote(cluster: Cluster) -> None:
+    """Bug 783."""
+    with cluster.client() as client:
+        with cluster.rolled_back_afterwards():
+            insist(client, {Key(1, 1, "p"): b"lost"})
+
+        def read() -> None:
+            with pytest.raises(RolledBack):
+                client.get(Key(1, 1, "p"))
+
+        assert exit_code_of(read) == 0
+
+
+def test_a_child_has_the_certificate_whose_files_it_cannot_read(tmp_path: Path) -> None:
+    """Bug 783."""
+    with Cluster() as cluster:
+        cluster.secure()
+        shutil.copytree(str(cluster.tls), tmp_path / "tls")
+        with Client(cluster.addresses, tls=tmp_path / "tls", cluster_id=cluster.id) as client:
+            shutil.rmtree(tmp_path / "tls")
+            assert exit_code_of(lambda: insist(client, {Key(1, 1, "p"): b"child"})) == 0

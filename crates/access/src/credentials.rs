@@ -100,9 +100,18 @@ impl Credentials {
     /// Returns credentials that take up a renewal, but keep the earlier files if the new ones would change the
     /// [owner of the write ids](Identity::owner_of_ids). Any write can then be repeated on any connection.
     pub fn keeping_write_ids(&self) -> Credentials {
+        self.copy(true)
+    }
+
+    /// Returns credentials that begin with the same files, and share no lock with these.
+    pub fn detached(&self) -> Credentials {
+        self.copy(self.0.keeps_ids)
+    }
+
+    fn copy(&self, keeps_ids: bool) -> Credentials {
         let (dir, listener) = (self.0.dir.clone(), self.0.listener.clone());
         let (current, read_at) = (Mutex::new(self.current()), Mutex::new(Instant::now()));
-        Credentials(Arc::new(Shared { dir, listener, keeps_ids: true, current, read_at }))
+        Credentials(Arc::new(Shared { dir, listener, keeps_ids, current, read_at }))
     }
 
     /// Reads the files again, unless that was just done. If they do not fit together, as happens while they

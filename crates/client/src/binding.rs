@@ -162,7 +162,7 @@ impl Binding {
     }
 
     /// Binds to `cluster` if it is the first, and returns the cluster that is bound.
-    fn bind(&self, cluster: ClusterId) -> ClusterId {
+    pub(crate) fn bind(&self, cluster: ClusterId) -> ClusterId {
         *self.cluster.get_or_init(|| cluster)
     }
 }

@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
+use crate::heritage::{Heritage, Learnt};
 use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
 use crate::{
@@ -59,7 +60,8 @@ pub struct Location {
 /// A client of one cluster. Clones share its connections, routes, windows and queues.
 ///
 /// Calls that are under way together may take effect in any order. No further attempt is made of a call whose
-/// future has been dropped. That does not undo a write: its outcome is then unknown.
+/// future has been dropped. That does not undo a write: its outcome is then unknown. But it cannot replace one that
+/// this client begins afterwards.
 #[derive(Clone, Debug)]
 pub struct Client {
     /// The driver empties it as fast as it can, and ends each call by its deadline.
@@ -83,6 +85,7 @@ pub struct Client {
     pub(crate) known_terms: Arc<std::sync::atomic::AtomicU64>,
     pub(crate) reads_at: Option<crate::snapshots::ReadsAt>,
     pub(crate) leases: Arc<crate::snapshots::Leases>,
+    pub(crate) learnt: Arc<Learnt>,
     pub(crate) space: KeySpace,
 }
 
@@ -100,7 +103,17 @@ impl Client {
     }
 
     /// Does the part of [`Client::connect`] that needs no network. Await [`Binding::compare`] before the first call.
-    pub fn start(mut address: ClusterAddress, options: Options) -> Result<Client, Error> {
+    pub fn start(address: ClusterAddress, options: Options) -> Result<Client, Error> {
+        Client::start_with(address, options, None)
+    }
+
+    /// Does the same for a client that keeps to the cluster of another, and knows its machines and receipts.
+    #[doc(hidden)]
+    pub fn start_with(
+        mut address: ClusterAddress,
+        options: Options,
+        heritage: Option<&Heritage>,
+    ) -> Result<Client, Error> {
         let Options { timeout, max_in_flight, tls, cluster: mut binding } = options;
         if let Some(id) = address.id {
             address = address.with_id(binding.cluster()).map_err(Error::invalid)?;
@@ -110,12 +123,19 @@ impl Client {
         let mut secret = [0; 16];
         getrandom::fill(&mut secret).expect("the operating system has a source of randomness");
         let timeout = timeout.min(MAX_TIMEOUT);
-        let router = Router::new(seed, &address.hosts)
+        let receipts = heritage.map_or_else(|| binding.receipts(), |heritage| heritage.receipts.detached());
+        let learnt = Learnt::new(receipts.for_same_router());
+        let mut router = Router::new(seed, &address.hosts)
             .with_secret(secret)
             .with_attempt_life(timeout)
-            .sharing(binding.receipts());
+            .sharing(receipts);
+        if let Some(Heritage { cluster, machines, .. }) = heritage {
+            cluster.iter().for_each(|&cluster| _ = binding.bind(cluster));
+            machines.iter().for_each(|machine| router.introduce(machine));
+            learnt.machines().clone_from(machines);
+        }
         let (calls, inbox) = mpsc::unbounded_channel();
-        let driver = Driver::new(router, inbox, binding.clone(), tls.clone());
+        let driver = Driver::new(router, inbox, binding.clone(), tls.clone(), learnt.clone());
         let has_dropped_writes = driver.has_dropped_writes.clone();
         let driver = tokio::spawn(driver.run()).abort_handle();
         let lane = new_lane(max_in_flight);
@@ -137,6 +157,7 @@ impl Client {
             known_terms: Arc::default(),
             reads_at: None,
             leases: Arc::default(),
+            learnt,
             space: KeySpace::Default,
         })
     }
@@ -146,8 +167,8 @@ impl Client {
         self.driver.abort();
     }
 
-    /// Keeps each write whose future has been dropped from replacing one that this client begins from now on. The next call
-    /// then looks through all that are under way.
+    /// Keeps each write whose future has been dropped from replacing one that this client begins from now on. Dropping
+    /// does this by itself, except for the writes that a client passes on for others.
     pub fn shut_out_dropped_writes(&self) {
         self.has_dropped_writes.store(true, Ordering::Release);
     }
@@ -299,12 +320,12 @@ impl Client {
 
     pub async fn locate(&self, key: impl Into<Bytes>) -> Result<Location, Error> {
         match self.call(Op::Locate { key: key.into() }).await? {
-            Answer { outcome: Outcome::Located { path }, route: Some(route), .. } => {
+            Answer { outcome: Outcome::Located { path }, route: Some(route), .. } if !route.fences.is_empty() => {
                 Ok(Location { path, route: *route })
             }
             // A machine leaves out the nodes that have none of the caller's keys.
-            Answer { outcome: Outcome::Located { path }, route: None, .. }
-                if path.last().is_none_or(|fact| fact.level != rightlink_tree::Level::LEAF) =>
+            Answer { outcome: Outcome::Located { path }, route, .. }
+                if route.is_some() || path.last().is_none_or(|fact| fact.level != rightlink_tree::Level::LEAF) =>
             {
                 Err(Error::Invalid { reason: "the key is outside this certificate's rights, so its place is not shown".into() })
             }
@@ -441,6 +462,9 @@ impl Client {
         let deadline = Instant::now() + self.timeout;
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();
+        let is_own_write = matches!(op, Op::Write { id: None, .. }) && self.principal.is_none();
+        let mut answer =
+            Awaited { answer, if_dropped: is_own_write.then(|| self.has_dropped_writes.clone()) };
         let wants_failure = op.changes().is_some();
         let grace = self.patience.saturating_sub(self.timeout);
         let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
@@ -475,7 +499,7 @@ impl Client {
             if !is_sent {
                 return Err(Error::unanswered(if is_halted { HALTED } else { STOPPED }));
             }
-            let mut answer = answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
+            let mut answer = answer.receive().await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)));
             if let (Some(table), Ok(answer)) = (table, &mut answer) {
                 answer.leave(table);
             }
@@ -487,6 +511,29 @@ impl Client {
                 log.note(*receipt);
             }
             answer
+        }
+    }
+}
+
+/// The answer to a call.
+struct Awaited {
+    answer: oneshot::Receiver<Result<Answer, Error>>,
+    /// It is raised if the caller leaves first. See [`Client::shut_out_dropped_writes`].
+    if_dropped: Option<Arc<AtomicBool>>,
+}
+
+impl Awaited {
+    async fn receive(&mut self) -> Result<Result<Answer, Error>, oneshot::error::RecvError> {
+        (&mut self.answer).await.inspect(|_| self.if_dropped = None)
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        if let Some(flag) = &self.if_dropped {
+            // The driver must find the call abandoned by the time that it sees the flag.
+            self.answer.close();
+            flag.store(true, Ordering::Release);
         }
     }
 }

@@ -37,6 +37,28 @@ async fn client_of(answer: fn(&Op) -> Outcome) -> Client {
     Client::connect(&[address], options).await.unwrap()
 }
 
+/// Bug 772.
+#[tokio::test]
+async fn a_write_shuts_out_one_whose_future_was_dropped() {
+    static ARRIVED: tokio::sync::Notify = tokio::sync::Notify::const_new();
+    let client = client_of(|op| match op {
+        Op::Write { write, .. } if write.value().is_none() => {
+            ARRIVED.notify_one();
+            // So long an answer takes a while.
+            Outcome::failed(FailureKind::Unknown, "?".repeat(3000))
+        }
+        Op::Write { id: Some(id), .. } if id.settled_below == id.number => Outcome::Written,
+        Op::Write { .. } => Outcome::failed(FailureKind::Invalid, "the delete could still land"),
+        _ => Outcome::Located { path: Vec::new() },
+    })
+    .await;
+    tokio::select! {
+        end = client.delete("key") => panic!("the delete has time left: {end:?}"),
+        () = ARRIVED.notified() => {}
+    }
+    assert_eq!(client.put("key", "v").await, Ok(()));
+}
+
 #[tokio::test]
 async fn writes_in_doubt_keep_no_other_call_waiting() {
     let client = client_of(|op| match op {

@@ -14,7 +14,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rightlink_client::Error;
 
-use crate::convert::raise;
+use crate::convert::{raise, without_collecting};
 use crate::fork::Own;
 use crate::running::Running;
 
@@ -34,20 +34,7 @@ pub struct Call {
 struct Work {
     future: BoxFuture<'static, Result<Answer, Error>>,
     /// This comes second, so that it is dropped after the future.
-    caller: Caller,
-}
-
-struct Caller {
     running: Arc<Running>,
-    has_writes_under_way: bool,
-}
-
-impl Drop for Caller {
-    fn drop(&mut self) {
-        if self.has_writes_under_way {
-            self.running.client.shut_out_dropped_writes();
-        }
-    }
 }
 
 /// What a call can return to Python.
@@ -61,28 +48,27 @@ impl Call {
         running: Arc<Running>,
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        Call::new(running.clone(), false, async move { running.unless_closed(read).await })
+        Call::new(running.clone(), async move { running.unless_closed(read).await })
     }
 
     pub fn write<T: Output>(
         running: Arc<Running>,
         write: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        Call::new(running, true, write)
+        Call::new(running, write)
     }
 
     fn new<T: Output>(
         running: Arc<Running>,
-        writes: bool,
         work: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        let caller = Caller { running: running.clone(), has_writes_under_way: writes };
+        let bound = running.clone();
         let future = async move {
-            running.bind().await?;
+            bound.bind().await?;
             let output = work.await?;
             Ok(Box::new(|py: Python<'_>| output.into_py_any(py)) as Answer)
         };
-        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), caller }))) }
+        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), running }))) }
     }
 
     fn work(&mut self) -> &mut Option<Own<Work>> {
@@ -102,20 +88,20 @@ impl Call {
         loop {
             let work = own.get_mut()?;
             if let Poll::Ready(ending) = py.detach(|| work.block_for(SIGNALS_EVERY)) {
-                return ending.map_err(raise)?(py);
+                return without_collecting(py, || ending.map_err(raise)?(py));
             }
             py.check_signals()?;
         }
     }
 
     /// Returns a tuple of the result if the call has ended. Otherwise `bell` will ring with `token` when it can get on.
-    fn poll(&mut self, py: Python<'_>, bell: &Bell, token: u64) -> PyResult<Option<(Py<PyAny>,)>> {
+    fn poll(&mut self, py: Python<'_>, bell: &Bell, token: u64) -> PyResult<Option<Py<PyAny>>> {
         let (mut own, rope) = (self.take_work()?, Rope { bell: bell.0.get()?.clone(), token });
         let Poll::Ready(ending) = own.get_mut()?.poll(&Arc::new(rope).into()) else {
             *self.work() = Some(own);
             return Ok(None);
         };
-        Ok(Some((ending.map_err(raise)?(py)?,)))
+        without_collecting(py, || (ending.map_err(raise)?(py)?,).into_py_any(py).map(Some))
     }
 
     /// Gives the call up, unless it has ended.
@@ -126,10 +112,8 @@ impl Call {
 
 impl Work {
     fn poll(&mut self, waker: &Waker) -> Poll<Result<Answer, Error>> {
-        let _entered = self.caller.running.enter();
-        let ending = self.future.as_mut().poll(&mut Context::from_waker(waker));
-        self.caller.has_writes_under_way &= ending.is_pending();
-        ending
+        let _entered = self.running.enter();
+        self.future.as_mut().poll(&mut Context::from_waker(waker))
     }
 
     fn block_for(&mut self, patience: Duration) -> Poll<Result<Answer, Error>> {

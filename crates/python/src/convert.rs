@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyList};
-use rightlink_client::{Error, FailureKind, Reason, Rows};
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBytes, PyList, PyTuple};
+use rightlink_client::{Client, Error, FailureKind, Reason, Rows};
 
 /// A key or a value. Only `bytes` will do, since any other type could have been meant in several ways.
 #[derive(Default)]
@@ -24,9 +25,22 @@ impl FromPyObject<'_, '_> for Data {
     }
 }
 
-/// Reads all that an iterable gives. Nothing is sent before that, or one item's `TypeError` would hide what became of others.
-pub fn all_data(items: &Bound<'_, PyAny>) -> PyResult<Vec<Bytes>> {
-    items.try_iter()?.map(|item| Ok(item?.extract::<Data>()?.0)).collect()
+/// Reads a whole list. Nothing is sent before that, or one item's `TypeError` would hide what became of others.
+pub fn all_data(items: &Bound<'_, PyList>) -> PyResult<Vec<Bytes>> {
+    items.iter().map(|item| Ok(item.extract::<Data>()?.0)).collect()
+}
+
+/// Makes Python objects. Before Python 3.12, making one can begin a collection, which runs finalizers.
+#[expect(unsafe_code, reason = "the safe way is by the module `gc`, whose calls make objects themselves")]
+pub fn without_collecting<T>(_: Python<'_>, make: impl FnOnce() -> T) -> T {
+    // SAFETY: This thread holds the interpreter's lock, and both calls only set a flag.
+    let was_enabled = unsafe { pyo3::ffi::PyGC_Disable() } != 0;
+    let made = make();
+    if was_enabled {
+        // SAFETY: As above.
+        unsafe { pyo3::ffi::PyGC_Enable() };
+    }
+    made
 }
 
 /// Makes the package's `Key`s, without running any of its Python code for each.
@@ -36,25 +50,44 @@ pub struct KeyMaker<'py> {
 }
 
 impl<'py> KeyMaker<'py> {
-    pub fn new(py: Python<'py>) -> PyResult<KeyMaker<'py>> {
-        Ok(KeyMaker { new_bytes: py.get_type::<PyBytes>().getattr("__new__")?, class: class(py, "Key")? })
+    /// Makes those of the client's table, or else of the default one.
+    pub fn new(py: Python<'py>, client: Option<&Client>) -> PyResult<KeyMaker<'py>> {
+        let is_of_bytes = client.and_then(Client::current_table).is_some_and(|table| !table.kind().is_timed);
+        let class = class(py, if is_of_bytes { "_KeyOfBytes" } else { "Key" })?;
+        Ok(KeyMaker { new_bytes: py.get_type::<PyBytes>().getattr("__new__")?, class })
     }
 
     pub fn make(&self, key: &[u8]) -> PyResult<Bound<'py, PyAny>> {
         self.new_bytes.call1((&self.class, key))
     }
+
+    /// Returns a list of each row's `Key` and value.
+    pub fn list_of(&self, rows: &Rows) -> PyResult<Bound<'py, PyList>> {
+        let list = PyList::empty(self.class.py());
+        rows.iter().try_for_each(|(key, value)| list.append((self.make(key)?, value)))?;
+        Ok(list)
+    }
 }
 
-/// Returns one of the package's public classes.
-pub fn class<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
-    py.import("rightlink")?.getattr(name)
+static PACKAGE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+
+/// Finds the package while it is being imported. To import it later could run a hook.
+pub fn remember_package(py: Python<'_>) -> PyResult<()> {
+    PACKAGE.get_or_try_init(py, || py.import("rightlink").map(Bound::unbind)).map(drop)
 }
 
-/// Returns a list of each row's `Key` and value.
-pub fn list_of_rows<'py>(py: Python<'py>, rows: &Rows) -> PyResult<Bound<'py, PyList>> {
-    let (keys, list) = (KeyMaker::new(py)?, PyList::empty(py));
-    rows.iter().try_for_each(|(key, value)| list.append((keys.make(key)?, value)))?;
-    Ok(list)
+/// Returns one of the package's classes.
+fn class<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+    PACKAGE.get(py).expect("this module has been imported").bind(py).getattr(name)
+}
+
+/// Makes one of the package's named tuples.
+pub fn named_tuple<'py>(
+    py: Python<'py>,
+    name: &str,
+    fields: impl IntoPyObject<'py>,
+) -> PyResult<Bound<'py, PyAny>> {
+    py.get_type::<PyTuple>().getattr("__new__")?.call1((class(py, name)?, fields))
 }
 
 /// Rows as a call's result.
@@ -66,7 +99,7 @@ impl<'py> IntoPyObject<'py> for Records {
     type Error = PyErr;
 
     fn into_pyobject(self, py: Python<'py>) -> PyResult<Self::Output> {
-        list_of_rows(py, &self.0)
+        KeyMaker::new(py, None)?.list_of(&self.0)
     }
 }
 
@@ -96,5 +129,8 @@ impl<'py> IntoPyObject<'py> for Exception {
 }
 
 pub fn raise(error: Error) -> PyErr {
-    Python::attach(|py| Exception(error).into_pyobject(py).map_or_else(|failure| failure, PyErr::from_value))
+    Python::attach(|py| {
+        let made = without_collecting(py, || Exception(error).into_pyobject(py));
+        made.map_or_else(|failure| failure, PyErr::from_value)
+    })
 }

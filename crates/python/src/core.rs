@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures_util::TryStreamExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pyo3::types::PyList;
 use rightlink_client::{
     AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Grouping,
     Revision, ScanRange, Selection,
@@ -16,7 +17,7 @@ use rightlink_client::{
 use crate::call::{Call, Output};
 use crate::convert::{Data, Exception, Records, all_data, raise};
 use crate::feed::Changes;
-use crate::fork::Own;
+use crate::fork::{self, Own};
 use crate::items::Source;
 use crate::running::{Running, Settings, closed};
 use crate::snapshots::{self, ConsistentExport, Keys};
@@ -122,13 +123,17 @@ impl Core {
 
 fn start(settings: &Arc<Settings>, origin: Option<&(Py<Core>, Narrowing)>) -> PyResult<Own<Arc<Running>>> {
     let running = match origin {
-        None => Running::start(settings.clone())?,
+        None => {
+            let running = Arc::new(Running::start(settings.clone())?);
+            fork::register(&running);
+            running
+        }
         Some((origin, narrow)) => {
             let origin = origin.get().running()?;
-            origin.clone().narrowed(narrow(&origin.client))
+            Arc::new(origin.clone().narrowed(narrow(&origin.client)))
         }
     };
-    Ok(Own::new(Arc::new(running)))
+    Ok(Own::new(running))
 }
 
 impl State {
@@ -156,7 +161,8 @@ impl Core {
         let timeout = Duration::try_from_secs_f64(timeout_s)
             .unwrap_or(Duration::MAX)
             .min(rightlink_client::MAX_TIMEOUT);
-        let settings = Arc::new(Settings { address: address.map_err(PyValueError::new_err)?, timeout, tls });
+        let address = address.map_err(PyValueError::new_err)?;
+        let settings = Arc::new(Settings { address, timeout, tls, heritage: Mutex::default() });
         let state = Mutex::new(State::Open(start(&settings, None)?));
         Ok(Core { settings, state, origin: None })
     }
@@ -186,7 +192,7 @@ impl Core {
         self.read(async |on| Ok(on.client.lookup(key.0).await?.map(|entry| (entry.value, entry.revision.0))))
     }
 
-    fn get_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {
+    fn get_many(&self, keys: &Bound<'_, PyList>) -> PyResult<Call> {
         let keys = all_data(keys)?;
         self.read(async |on| on.bulk.get_many(keys).await)
     }
@@ -204,14 +210,11 @@ impl Core {
         self.write(async move |on| Ok(on.client.put_if(key.0, value.0, condition).await?.map(|new| new.0)))
     }
 
-    fn put_many(&self, keys: &Bound<'_, PyAny>, values: &Bound<'_, PyAny>) -> PyResult<Call> {
-        let (keys, values) = (all_data(keys)?, all_data(values)?);
-        if keys.len() != values.len() {
-            return Err(PyValueError::new_err(
-                "the records changed while they were read. Nothing was changed.",
-            ));
-        }
-        self.write(async |on| Ok(exceptions(on.bulk.put_many(keys.into_iter().zip(values).collect()).await)))
+    fn put_many(&self, records: &Bound<'_, PyList>) -> PyResult<Call> {
+        let records =
+            records.iter().map(|record| record.extract().map(|(Data(key), Data(value))| (key, value)));
+        let records = records.collect::<PyResult<_>>()?;
+        self.write(async |on| Ok(exceptions(on.bulk.put_many(records).await)))
     }
 
     fn delete(&self, key: Data) -> PyResult<Call> {
@@ -232,7 +235,7 @@ impl Core {
         })
     }
 
-    fn delete_many(&self, keys: &Bound<'_, PyAny>) -> PyResult<Call> {
+    fn delete_many(&self, keys: &Bound<'_, PyList>) -> PyResult<Call> {
         let keys = all_data(keys)?;
         self.write(async |on| Ok(exceptions(on.bulk.delete_many(keys).await)))
     }

@@ -10,7 +10,7 @@ use pyo3::types::{PyDict, PyList};
 use rightlink_client::{ChangePage, Error, Step, Steps, Until, Update};
 use rightlink_tree::Fences;
 
-use crate::convert::{KeyMaker, class};
+use crate::convert::{KeyMaker, named_tuple};
 use crate::items::{Fetching, Page, Paged};
 use crate::running::Running;
 
@@ -104,11 +104,13 @@ impl Paged for Changes {
 }
 
 impl Page for Changed {
-    fn items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>> {
-        let (keys, key_range) = (KeyMaker::new(py)?, class(py, "KeyRange")?);
+    fn items<'py>(&self, py: Python<'py>, keys: &KeyMaker<'py>) -> PyResult<Bound<'py, PyList>> {
         let range = |range: &Fences| {
-            key_range
-                .call1((keys.make(&range.low)?, range.high.key().map(|high| keys.make(high)).transpose()?))
+            named_tuple(
+                py,
+                "KeyRange",
+                (keys.make(&range.low)?, range.high.key().map(|high| keys.make(high)).transpose()?),
+            )
         };
         let (replaced, records, held_back) = (PyList::empty(py), PyList::empty(py), PyDict::new(py));
         if let Some(page) = &self.page {
@@ -120,7 +122,7 @@ impl Page for Changed {
         self.held_back
             .iter()
             .try_for_each(|(keys, error)| held_back.set_item(range(keys)?, error.reason()))?;
-        let update = class(py, "Update")?.call1((replaced, records, &self.cursor, held_back))?;
+        let update = named_tuple(py, "Update", (replaced, records, &self.cursor, held_back))?;
         let since_1970 = self.complete_to.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         update.setattr("_complete_micros", since_1970.map(|span| span.as_micros() as u64))?;
         PyList::new(py, [update])

@@ -1,17 +1,34 @@
 //! Keeping a forked child away from what its parent's threads were using.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use pyo3::prelude::*;
 use rightlink_client::Error;
 
 use crate::convert::raise;
+use crate::running::Running;
 
 static FORKS: AtomicU64 = AtomicU64::new(0);
+/// It is locked only by a thread that holds the interpreter's lock.
+static CLIENTS: Mutex<Vec<Own<Weak<Running>>>> = Mutex::new(Vec::new());
+
+/// Returns this process's clients, after forgetting those that are gone.
+fn clients() -> MutexGuard<'static, Vec<Own<Weak<Running>>>> {
+    let mut clients = CLIENTS.lock().expect("nothing panics under this lock");
+    clients.retain(|own| !own.is_inherited() && own.value.iter().any(|client| client.strong_count() > 0));
+    clients
+}
+
+/// Has each child that is forked from now on know what this client knows.
+pub fn register(running: &Arc<Running>) {
+    clients().push(Own::new(Arc::downgrade(running)));
+}
 
 /// The package gives these three to `os.register_at_fork`.
 #[pyfunction]
 pub fn before_fork() {
+    clients().iter().filter_map(|own| own.value.as_ref()?.upgrade()).for_each(|running| running.bequeath());
     rightlink_resolver::fork::before_fork();
 }
 

@@ -13,12 +13,12 @@ use rightlink_client::{Error, Export, Pages, Rows};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::call::Call;
-use crate::convert::list_of_rows;
+use crate::convert::{KeyMaker, without_collecting};
 use crate::fork::Own;
 use crate::running::Running;
 
 pub trait Page: Send {
-    fn items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>>;
+    fn items<'py>(&self, py: Python<'py>, keys: &KeyMaker<'py>) -> PyResult<Bound<'py, PyList>>;
 }
 
 pub type Fetching<'a> = BoxFuture<'a, Result<Option<Box<dyn Page>>, Error>>;
@@ -29,8 +29,8 @@ pub trait Paged: Send {
 }
 
 impl Page for Rows {
-    fn items<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyList>> {
-        list_of_rows(py, self)
+    fn items<'py>(&self, _: Python<'py>, keys: &KeyMaker<'py>) -> PyResult<Bound<'py, PyList>> {
+        keys.list_of(self)
     }
 }
 
@@ -92,7 +92,9 @@ impl Items {
         }
         let mut place = self.source.get().place()?;
         if let Some(page) = &place.page {
-            self.ready = page.items(py)?.iter().rev().map(Bound::unbind).collect();
+            let client = &self.source.get().0.get()?.1.client;
+            let items = without_collecting(py, || page.items(py, &KeyMaker::new(py, Some(client))?))?;
+            self.ready = items.iter().rev().map(Bound::unbind).collect();
             place.page = None;
         }
         if !self.ready.is_empty() || place.rest.is_none() {

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use rightlink_client::{KeyError, ScanKey};
+use rightlink_client::{KeyError, ScanKey, Where};
+
+use crate::convert::Data;
 
 #[pyfunction]
 pub fn parse_key(text: &str) -> PyResult<Bytes> {
@@ -23,6 +25,17 @@ pub fn show_key(key: &[u8]) -> String {
 #[pyfunction]
 pub fn show_bound(bound: &[u8]) -> String {
     ScanKey::show(bound)
+}
+
+#[pyfunction]
+pub fn show_bytes(key: &[u8]) -> String {
+    ScanKey::show_bytes(key)
+}
+
+/// Says why no scan can have this parcel, if none can.
+#[pyfunction]
+pub fn fault_of_parcel(parcel: Data) -> Option<String> {
+    Where::check_parcel(&parcel.0).err()
 }
 
 #[pyfunction]

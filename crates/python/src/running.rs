@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, Options};
+use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, Heritage, Options};
 use tokio::runtime::{Builder, EnterGuard, Runtime};
 use tokio::sync::watch;
 
@@ -16,6 +16,14 @@ pub struct Settings {
     pub address: ClusterAddress,
     pub timeout: Duration,
     pub tls: Option<PathBuf>,
+    /// What the client knew at the last fork. It is locked only by a thread that holds the interpreter's lock.
+    pub heritage: Mutex<Option<Heritage>>,
+}
+
+impl Settings {
+    fn heritage(&self) -> MutexGuard<'_, Option<Heritage>> {
+        self.heritage.lock().expect("nothing panics under this lock")
+    }
 }
 
 /// Every call and iterator shares it, so the runtime outlasts all that need it.
@@ -32,20 +40,34 @@ pub struct Running {
 impl Running {
     /// Uses no network. The client has a session of its own.
     pub fn start(settings: Arc<Settings>) -> PyResult<Running> {
-        let tls = settings.tls.as_deref().map(Credentials::load).transpose();
+        let mut heritage = settings.heritage();
+        // A child may no longer be allowed to read the files.
+        let tls = match &*heritage {
+            Some(heritage) => Ok(heritage.tls.clone()),
+            None => settings.tls.as_deref().map(Credentials::load).transpose(),
+        };
         let tls = tls.map_err(|error| PyOSError::new_err(error.to_string()))?;
         let runtime =
             Builder::new_multi_thread().worker_threads(1).thread_name("rightlink").enable_all().build()?;
         let client = {
             let _entered = runtime.enter();
-            Client::start(
+            Client::start_with(
                 settings.address.clone(),
                 Options { timeout: settings.timeout, tls, ..Options::default() },
+                heritage.as_ref(),
             )
         };
         let client = client.map_err(|error| PyValueError::new_err(error.reason().to_owned()))?;
+        // A fork that a C library makes is not announced.
+        *heritage = Some(client.heritage());
+        drop(heritage);
         let (bulk, is_closed) = (Bulk::new(client.clone()), watch::Sender::new(false));
         Ok(Running { client, bulk, settings, is_closed, runtime: Some(runtime), origin: None })
+    }
+
+    /// Notes what a child that is forked now is to know.
+    pub fn bequeath(&self) {
+        *self.settings.heritage() = Some(self.client.heritage());
     }
 
     /// Returns a view, whose `client` is a clone of this one's with another table or snapshot.

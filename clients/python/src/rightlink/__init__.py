@@ -27,7 +27,7 @@ from ._errors import (
     StaleCursor,
 )
 from ._feed import Feed, KeyRange, Update
-from ._key import Key
+from ._key import Key, _KeyOfBytes  # noqa: F401  The native module makes both.
 from ._parcels import Whereabouts
 from ._records import Entry, Scan
 from ._selection import Selection

@@ -30,7 +30,9 @@ class Handle:
         if not timeout > 0:
             raise ValueError(f"the timeout must be a number of seconds above zero, not {timeout}")
         self._prepare_to_wait()
-        self._core = Core([addresses] if isinstance(addresses, str) else list(addresses), cluster_id, timeout, tls or None)
+        # The files are read again when they are renewed, and by then the working directory may be another.
+        files = str(Path(tls).absolute()) if tls else None
+        self._core = Core([addresses] if isinstance(addresses, str) else list(addresses), cluster_id, float(timeout), files)
 
     @property
     def cluster_id(self) -> str | None:

@@ -91,6 +91,18 @@ class Key(bytes):
         return Key.of, (bytes(self),)
 
 
+class _KeyOfBytes(Key):
+    """A key from a table of bytes. It is never shown as DEPOT/TIME/PARCEL, which is plain text there."""
+
+    __slots__ = ()
+
+    def __str__(self) -> str:
+        return _native.show_bytes(self).replace("/", r"\x2f")
+
+    def __reduce__(self) -> tuple[Callable[[bytes], Key], tuple[bytes]]:
+        return _KeyOfBytes.of, (bytes(self),)
+
+
 def bound_micros_of(time: date | int) -> int:
     """Returns the time of a bound, which may also be a date alone. That stands for its midnight in UTC."""
     if isinstance(time, datetime):

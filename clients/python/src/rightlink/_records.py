@@ -38,7 +38,7 @@ async def lookup(client: Handle, key: bytes) -> Entry | None:
 
 async def get_many(client: Handle, keys: Iterable[bytes]) -> list[bytes | None]:
     """The values in the order of the keys."""
-    return await client._finish(client._core.get_many(keys))
+    return await client._finish(client._core.get_many(list(keys)))
 
 
 def scan(
@@ -69,9 +69,10 @@ async def put(client: Handle, key: bytes, value: bytes, *, if_absent: bool = Fal
 
 async def put_many(client: Handle, records: Mapping[AnyKey, bytes]) -> None:
     """Much faster than one at a time, but not atomic: `Incomplete` names the writes that failed."""
-    if not hasattr(records, "values"):
+    if not hasattr(records, "items"):
         raise TypeError(f"records must map keys to values, so give `dict(records)` and not a {type(records).__name__}")
-    raise_if_any(await client._finish(client._core.put_many(records, records.values())))
+    # One pass keeps each key with its own value, even if another thread changes the mapping.
+    raise_if_any(await client._finish(client._core.put_many([(key, value) for key, value in list(records.items())])))
 
 
 async def delete(client: Handle, key: bytes, *, if_revision: int | None = None) -> None:
@@ -84,7 +85,7 @@ async def delete(client: Handle, key: bytes, *, if_revision: int | None = None) 
 
 async def delete_many(client: Handle, keys: Iterable[bytes]) -> None:
     """Deletes each key, whether or not it was there. It is not atomic: `Incomplete` names the deletes that failed."""
-    raise_if_any(await client._finish(client._core.delete_many(keys)))
+    raise_if_any(await client._finish(client._core.delete_many(list(keys))))
 
 
 async def delete_range(client: Handle, start: bytes, end: bytes) -> None:

@@ -28,7 +28,7 @@ def range_of(start: bytes, end: bytes | None) -> KeyRange:
 
 
 def seconds_of(keep: float | timedelta) -> float:
-    return keep.total_seconds() if isinstance(keep, timedelta) else keep
+    return keep.total_seconds() if isinstance(keep, timedelta) else float(keep)
 
 
 async def open_snapshot(client: Handle, start: bytes = b"", end: bytes | None = None, *, keep: float | timedelta = 3600) -> Snapshot:

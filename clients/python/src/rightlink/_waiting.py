@@ -70,7 +70,12 @@ class Awaited(AsyncIterator[T]):
 
     async def __anext__(self) -> T:
         while (fetch := self._items.next_fetch()) is not None:
-            await self._client._finish(fetch)
+            try:
+                # A page that has been read ahead is there at once, and other tasks must have their turn.
+                await asyncio.sleep(0)
+                await self._client._finish(fetch)
+            finally:
+                fetch.cancel()
         try:
             return next(self._items)
         except StopIteration:

@@ -55,6 +55,18 @@ pub struct SharedReceipts {
 }
 
 impl SharedReceipts {
+    /// Returns a handle that counts as no further router.
+    pub fn for_same_router(&self) -> SharedReceipts {
+        SharedReceipts { all: self.all.clone(), router: self.router }
+    }
+
+    /// Returns a copy with a lock of its own, for a router that has presented none of them.
+    pub fn detached(&self) -> SharedReceipts {
+        let mut all = self.lock().clone();
+        all.groups.values_mut().for_each(|held| held.heard.clear());
+        SharedReceipts { all: Arc::new(Mutex::new(all)), router: self.router }
+    }
+
     pub(super) fn lock(&self) -> MutexGuard<'_, Receipts> {
         self.all.lock().expect("nothing panics while it holds the lock")
     }
@@ -79,7 +91,7 @@ impl fmt::Debug for SharedReceipts {
 }
 
 /// The latest receipt of each group, and the highest recovery number.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Receipts {
     last_router: usize,
     groups: IndexMap<GroupId, Held, FxBuildHasher>,
@@ -94,6 +106,7 @@ pub(super) struct Receipts {
     answers: u64,
 }
 
+#[derive(Clone)]
 struct Formers {
     groups: SmallVec<[GroupId; 4]>,
     /// Encloses the ranges that have moved.
@@ -102,6 +115,7 @@ struct Formers {
     is_partial: bool,
 }
 
+#[derive(Clone)]
 struct Held {
     latest: Receipt,
     /// Receipts with other hashes, which the group has yet to accept. The oldest is first.

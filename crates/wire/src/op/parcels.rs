@@ -82,6 +82,15 @@ impl Where {
         }
     }
 
+    /// Says why no scan can have this parcel, if none can.
+    pub fn check_parcel(parcel: &[u8]) -> Result<(), String> {
+        if parcel.is_empty() {
+            Err("the parcel is empty".into())
+        } else {
+            fits("parcel", parcel, MAX_KEY_BYTES - PREFIX_BYTES)
+        }
+    }
+
     pub(super) fn validate(&self) -> Result<(), String> {
         fits("parcel", &self.parcel, MAX_KEY_BYTES - PREFIX_BYTES)
             .and_then(|()| fits("cursor", &self.cursor, PREFIX_BYTES))

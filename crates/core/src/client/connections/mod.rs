@@ -245,6 +245,10 @@ impl Connections {
         Connections { given: connections.machines.len(), ..connections }
     }
 
+    pub fn addresses(&self) -> impl ExactSizeIterator<Item = &Address> {
+        self.machines.iter().map(|machine| &machine.address)
+    }
+
     pub fn introduce(&mut self, address: &Address) -> Peer {
         *self.by_address.entry(address.clone()).or_insert_with(|| {
             self.machines.push(Machine {

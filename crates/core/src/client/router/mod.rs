@@ -170,6 +170,11 @@ impl<T> Router<T> {
         self.connections.introduce(address);
     }
 
+    /// Lists the machines that it has been given or has heard of. None is ever removed.
+    pub fn machines(&self) -> impl ExactSizeIterator<Item = &Address> {
+        self.connections.addresses()
+    }
+
     /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
         self.operations.len() - self.probes.len() + self.waiting()
