@@ -25,7 +25,7 @@ pub struct Args {
     /// Use the depots from 1 to this one
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub depots: u32,
-    /// Write invented scans even into depots that have real records. They stay there
+    /// Write invented scans even into depots that have real records, and do not read the depots to look for those
     #[arg(long)]
     pub beside_real_records: bool,
     /// Keep the scans in this table [default: default]

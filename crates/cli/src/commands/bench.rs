@@ -1,18 +1,16 @@
 //! `rightlink bench`
 
-use futures::{StreamExt, stream};
 use rightlink_bench::workload::is_invented;
 use rightlink_bench::{Args, BenchError};
-use rightlink_client::{Client, ScanKey, ScanRange};
+use rightlink_client::{Client, ScanKey, Selection};
 
 use crate::failure::{Exit, Result};
 use crate::output::{self, count};
 use crate::runtime::block_on;
 use crate::target::Target;
-use crate::wall_clock;
 
-const DEPOTS_AT_ONCE: usize = 64;
-const ROWS_A_SAMPLE: u64 = 64;
+/// To read more takes long enough to be worth a word.
+const MANY_RECORDS: usize = 1_000_000;
 
 pub fn run(target: &Target, mut args: Args) -> Result {
     // A generator that waits for new memory sends late, and the cluster would get the blame.
@@ -59,34 +57,25 @@ pub fn run(target: &Target, mut args: Args) -> Result {
 }
 
 /// Fails if one of the depots from 1 to `depots` is in real use, since invented scans would stay among its own.
+///
+/// It reads every record. Real ones may lie anywhere among those of an earlier run, so no sample would do.
 async fn refuse_real_records(client: &Client, depots: u32) -> Result {
-    let mut samples =
-        stream::iter(1..=depots).map(|depot| real_key_of(client, depot)).buffered(DEPOTS_AT_ONCE);
-    while let Some(sample) = samples.next().await {
-        if let Some(key) = sample? {
+    let keys = Selection::between(&ScanKey::bound(1, None), Some(&ScanKey::bound(depots + 1, None)));
+    let (mut pages, mut read) = (client.export(keys), 0);
+    while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
+        if let Some((key, _)) = rows.iter().find(|(key, _)| !is_invented(key)) {
             return Err(Exit::BadInput.because(format!(
-                "depots 1 to {depots} have real records, such as {key}, and the benchmark would leave invented scans among \
-                 them. Nothing was written. Use another cluster, or add --beside-real-records."
+                "depots 1 to {depots} have real records, such as {}, and the benchmark would leave invented scans among \
+                 them. Nothing was written. Use another cluster or a --table of its own, or add --beside-real-records.",
+                ScanKey::show_key(key)
             )));
         }
+        if (read..read + rows.len()).contains(&MANY_RECORDS) {
+            output::note(
+                "Reading all records, to see that none is real. That warms the caches, and --beside-real-records skips it.",
+            );
+        }
+        read += rows.len();
     }
     Ok(())
-}
-
-/// Looks for a key that no benchmark made among the depot's first records, its last, and those just before the present.
-///
-/// To read them all would take hours after a large preload, and would warm the caches that are to be measured.
-async fn real_key_of(client: &Client, depot: u32) -> Result<Option<String>> {
-    let until = |end| ScanRange::between(ScanKey::bound(depot, None), end).limit(ROWS_A_SAMPLE);
-    let (all, past) =
-        (until(ScanKey::bound(depot + 1, None)), until(ScanKey::bound(depot, Some(wall_clock::now().0))));
-    for range in [all.clone(), all.reversed(), past.reversed()] {
-        let mut pages = client.scan(range);
-        while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
-            if let Some((key, _)) = rows.iter().find(|(key, _)| !is_invented(key)) {
-                return Ok(Some(ScanKey::show_key(key)));
-            }
-        }
-    }
-    Ok(None)
 }

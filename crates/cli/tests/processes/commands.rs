@@ -322,6 +322,18 @@ fn bench_writes_beside_real_records_only_if_it_is_told_to() {
     assert_eq!(cluster.run("count").succeeds(), "9002\n");
 }
 
+/// Bug 785.
+#[test]
+fn bench_finds_one_real_record_amid_its_own() {
+    let cluster = Cluster::up(1, "");
+    let bench = || cluster.run("bench --preload 3000 --duration 0s --depots 1");
+    bench().succeeds();
+    let scans = cluster.run("scan").succeeds();
+    let (depot_and_time, _) = scans.lines().nth(1500).unwrap().split_once("Z/").unwrap();
+    cluster.run(&format!("put {depot_and_time}Z/1Z9 real")).succeeds();
+    bench().fails(2, "have real records");
+}
+
 #[test]
 fn bench_does_not_succeed_if_its_requests_fail() {
     use std::io::{BufRead, BufReader};
