@@ -76,7 +76,12 @@ pub async fn scatter(client: &Client, range: &Fences, records: &[Record<'_>]) {
 
 /// Has the right edges of a finished load's depots spread over the machines. If that fails, they move once they are busy.
 pub async fn place_edges(client: &Client, depots: LoadedDepots) {
-    let _ = client.with_timeout(PLACING_TIMEOUT).place_edges(depots).await;
+    if let Err(error) = client.with_timeout(PLACING_TIMEOUT).place_edges(depots).await {
+        let reason = error.reason();
+        crate::output::note(format!(
+            "The depots' right edges were not placed, and will spread only under load: {reason}"
+        ));
+    }
 }
 
 /// Divides ascending records into the batches that [`fill_all`] sends. A record that is alone in its batch is left out.

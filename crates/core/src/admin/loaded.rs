@@ -13,6 +13,11 @@ pub const MOST_LOADED_DEPOTS: usize = 512;
 /// A smaller load says nothing about a future that needs more than one leader.
 const FEWEST_RECORDS: u64 = 100_000;
 
+/// So much of a key is enough to find its leaf.
+const KEY_BYTES: usize = 64;
+/// No request that names a load's depots is longer. Each has a table's prefix, a length and a count beside its key.
+pub const MOST_LOADED_BYTES: usize = MOST_LOADED_DEPOTS * (KEY_BYTES + 32);
+
 /// One depot's part of a bulk load.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadedDepot {
@@ -44,7 +49,7 @@ impl LoadedDepots {
         let known = self.0.entry(depot.low).or_insert(LoadedDepot { last_key: Key::default(), records: 0 });
         known.records += records;
         if last_key > &known.last_key[..] {
-            known.last_key = last_key.into();
+            known.last_key = last_key[..last_key.len().min(KEY_BYTES)].into();
         }
         if self.0.len() > 8 * MOST_LOADED_DEPOTS {
             self.keep_largest(4 * MOST_LOADED_DEPOTS);

@@ -24,7 +24,7 @@ use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 pub use self::counters::{Counters, CountersExt};
-pub use self::loaded::{LoadedDepot, LoadedDepots, MOST_LOADED_DEPOTS};
+pub use self::loaded::{LoadedDepot, LoadedDepots, MOST_LOADED_BYTES, MOST_LOADED_DEPOTS};
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{
     ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,

@@ -35,7 +35,7 @@ use rustc_hash::FxBuildHasher;
 
 pub use self::revocations::REVOCATIONS_MAX_AGE;
 use self::revocations::{Poll, Revocations};
-use crate::admin::AdminRequest;
+use crate::admin::{AdminRequest, MOST_LOADED_BYTES};
 use crate::base::codec;
 use crate::client::{Cause, Completion, ConnectionId, Error, Lane, Router};
 use crate::{ClientId, MODEST_REQUESTS, Time, client};
@@ -61,7 +61,7 @@ const MAX_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// A client with few requests in flight is refused only at this many times those bounds, so that one which floods the
 /// proxy cannot shut out the rest of its depot.
 const MODEST_FACTOR: usize = 2;
-/// The longest that it passes on holds two keys. A frame that outgrew its limit on the way would make the machine close a
+/// The longest that it passes on holds two keys, unless it names a load's depots. A frame that outgrew its limit on the way would make the machine close a
 /// connection that all the proxy's clients share. [`Op::validate`] bounds every other request.
 const MAX_ADMIN_BYTES: usize = 4 * MAX_KEY_BYTES;
 
@@ -335,7 +335,7 @@ impl Proxy {
             let reason = "this is a proxy, which passes on no such request. Give --cluster the address of a \
                           machine, from `rightlink status`";
             (FailureKind::Invalid, reason)
-        } else if matches!(op, Op::Admin(request) if request.len() > MAX_ADMIN_BYTES) {
+        } else if matches!(op, Op::Admin(request) if is_too_long(request)) {
             (FailureKind::Invalid, "the request is longer than any of its kind")
         } else if !self.is_ready(now) {
             (FailureKind::Busy, "this proxy has not heard from the cluster lately")
@@ -395,6 +395,11 @@ impl Proxy {
             self.patrons.swap_remove(&client);
         }
     }
+}
+
+fn is_too_long(request: &[u8]) -> bool {
+    let names_depots = || matches!(codec::decode(request), Ok(AdminRequest::PlaceEdges(_)));
+    request.len() > MAX_ADMIN_BYTES && (request.len() > MOST_LOADED_BYTES || !names_depots())
 }
 
 /// Whether an operator's request means the same to every machine, and does no harm if several receive it.
