@@ -56,6 +56,10 @@ pub struct InTable {
 }
 
 impl InTable {
+    pub fn is_given(&self) -> bool {
+        self.table.is_some()
+    }
+
     /// Has the command's clients be for the table, and returns the notation for its keys.
     pub async fn enter(&self, target: &Target, notation: Notation) -> Result<Notation> {
         if let Some(name) = &self.table {
@@ -132,6 +136,32 @@ impl Notation {
             _ if self.hex => hex::encode(key),
             KeyForm::Bytes => ScanKey::show_bytes(key),
             KeyForm::Scans | KeyForm::Timed => ScanKey::show_key(key),
+        }
+    }
+
+    /// Returns a key or a bound for JSON, where one of bytes is plain text, as it is in a record. Otherwise `show` gives it.
+    pub fn in_json(self, key: &[u8], show: fn(Notation, &[u8]) -> String) -> String {
+        if self.form == KeyForm::Bytes && !self.hex {
+            String::from_utf8_lossy(key).into()
+        } else {
+            show(self, key)
+        }
+    }
+
+    /// Reads what [`Notation::in_json`] gives for a key.
+    pub fn key_in_json(self, text: &str) -> Result<Bytes> {
+        if self.form == KeyForm::Bytes && !self.hex { Ok(text.to_owned().into()) } else { self.key(text) }
+    }
+
+    /// Fails for a key to be stored whose time is a present-day one only in another unit, since it would be dated 1970.
+    pub fn check_time(self, key: &str) -> Result {
+        let time = key.split('/').nth(1).filter(|_| self.form != KeyForm::Bytes && !self.hex);
+        match time.filter(|time| time.parse::<u64>().is_ok() && TimeUnit::default().micros(time).is_err()) {
+            None => Ok(()),
+            Some(time) => Err(Exit::BadInput.because(format!(
+                "a key's time counts microseconds, and `{time}` is a present-day time only if it is read otherwise. Write it as \
+                 2027-01-01T08:00:00Z, or as a date in 1970 if that is meant."
+            ))),
         }
     }
 

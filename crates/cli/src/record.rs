@@ -118,7 +118,9 @@ pub fn write_csv(out: &mut String, key: &[u8], value: &[u8], Notation { hex, for
     let parcel =
         if is_timed { scan.map(|(.., parcel)| parcel) } else { Some(key).filter(|key| !key.is_empty()) }
             .and_then(csv_text)
-            .filter(|parcel| !hex && !parcel.contains('\n') && !is_rounded_number(parcel));
+            .filter(|parcel| !hex && !parcel.contains('\n') && !is_rounded_number(parcel))
+            // At the start of a row it would pass for a byte order mark.
+            .filter(|key| is_timed || !key.starts_with('\u{feff}'));
     let text = csv_text(value).filter(|_| !hex);
     for (cell, is_first) in [(parcel, !is_timed), (text, false)] {
         out.extend((!is_first).then_some(','));

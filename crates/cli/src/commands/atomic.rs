@@ -6,6 +6,7 @@ use rightlink_client::{AtomicAction, AtomicOutcome, AtomicStep, Condition, Revis
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use super::import::Text;
 use crate::failure::{Exit, Result};
 use crate::notation::{InTable, Notation};
 use crate::output;
@@ -39,6 +40,8 @@ struct Line {
     put: Option<String>,
     delete: Option<String>,
     check: Option<String>,
+    /// The key's bytes, which `scan` and `changes` give beside text that may not be exact.
+    key_hex: Option<String>,
     value: Option<Box<RawValue>>,
     #[serde(default)]
     if_absent: bool,
@@ -79,22 +82,50 @@ impl Line {
             }
             (if_absent, None) => if_absent.then_some(Condition::Absent),
         };
-        Ok(AtomicStep { key: notation.key(&key)?, action, condition })
+        if matches!(action, AtomicAction::Put(_)) {
+            notation.check_time(&key)?;
+        }
+        let typed = notation.key_in_json(&key)?;
+        let exact = self.key_hex.map(|hex| Notation { hex: true, ..notation }.key(&hex)).transpose()?;
+        if exact
+            .as_ref()
+            .is_some_and(|exact| *exact != typed && notation.in_json(exact, Notation::show_key) != key)
+        {
+            return Err(bad(r#"the key disagrees with its "key_hex""#));
+        }
+        Ok(AtomicStep { key: exact.unwrap_or(typed), action, condition })
     }
 }
 
+/// Reads objects that follow each other, or are in an array.
 fn read_steps(input: impl Read, notation: Notation) -> Result<Vec<AtomicStep>> {
-    let mut text = String::new();
-    input.take(MAX_INPUT_BYTES).read_to_string(&mut text).map_err(|error| Exit::BadInput.because(error))?;
-    if text.len() as u64 == MAX_INPUT_BYTES {
+    let bad = |error: serde_json::Error| Exit::BadInput.because(error);
+    let (mut input, mut bytes) = (Text::without_flag(input), Vec::new());
+    input
+        .unsplit()
+        .take(MAX_INPUT_BYTES)
+        .read_to_end(&mut bytes)
+        .map_err(|error| Exit::BadInput.because(error))?;
+    if bytes.len() as u64 == MAX_INPUT_BYTES {
         return Err(Exit::BadInput.because("the input is far beyond an atomic write's limit of 512 KiB."));
     }
-    let lines = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}')).into_iter::<Line>();
-    let step = |(line, number): (serde_json::Result<Line>, usize)| {
-        let step = line.map_err(|error| Exit::BadInput.because(error))?.into_step(notation);
-        step.map_err(|failure| Exit::BadInput.because(format!("step {number}: {}", failure.message)))
+    let text =
+        input.decoded(bytes).map_err(|problem| Exit::BadInput.because(format!("the input: {problem}.")))?;
+    let objects: Vec<&RawValue> = match text.trim_start().starts_with('[') {
+        true => serde_json::from_str(&text),
+        false => serde_json::Deserializer::from_str(&text).into_iter().collect(),
+    }
+    .map_err(bad)?;
+    // The parser would also take an array for the fields in their order.
+    let read = |json: &str| match json.starts_with('{') {
+        true => serde_json::from_str::<Line>(json).map_err(bad)?.into_step(notation),
+        false => Err(Exit::BadInput.because("expected a JSON object")),
     };
-    lines.zip(1..).map(step).collect()
+    let step = |(object, number): (&RawValue, usize)| {
+        read(object.get())
+            .map_err(|failure| Exit::BadInput.because(format!("step {number}: {}", failure.message)))
+    };
+    objects.into_iter().zip(1..).map(step).collect()
 }
 
 pub async fn run(target: &Target, Args { json, table, notation }: Args) -> Result {

@@ -36,6 +36,7 @@ pub async fn run(
     Args { key, value, if_absent, if_revision, json, table, notation }: Args,
 ) -> Result {
     let notation = table.enter(target, notation).await?;
+    notation.check_time(&key)?;
     let (key, value) = (notation.key(&key)?, notation.value(value)?);
     let client = target.client().await?;
     let revision = match if_revision.map(Condition::Revision).or(if_absent.then_some(Condition::Absent)) {

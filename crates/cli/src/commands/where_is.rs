@@ -1,16 +1,17 @@
 //! `rightlink where`
 
 use std::ffi::OsString;
-use std::io::BufRead;
-use std::os::unix::ffi::OsStringExt;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use jiff::Timestamp;
-use rightlink_client::{Gap, Whereabouts};
+use rightlink_client::{Gap, Where, Whereabouts};
 
+use super::import::ids_in;
 use super::scan::Layout;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, Reader, count};
@@ -35,12 +36,36 @@ pub struct Args {
 
 pub async fn run(target: &Target, Args { mut parcels, file, max_staleness, layout }: Args) -> Result {
     parcels.extend(file.as_deref().map(lines_of).transpose()?.into_iter().flatten());
-    let parcels =
-        parcels.into_iter().map(|parcel| layout.notation.parcel(parcel)).collect::<Result<Vec<_>>>()?;
+    let read = |text: OsString| {
+        let shown: String = text.to_string_lossy().escape_debug().take(40).collect();
+        let parcel = layout.notation.parcel(text)?;
+        Where::check_parcel(&parcel)
+            .map_err(|problem| Exit::BadInput.because(format!("`{shown}`: {problem}")))?;
+        Ok(parcel)
+    };
+    // A bad id fails only itself.
+    let (parcels, mut bad): (Vec<_>, Vec<Result<_>>) = parcels.into_iter().map(read).partition(Result::is_ok);
+    let (parcels, last_bad) = (Vec::from_iter(parcels.into_iter().flatten()), bad.pop().transpose());
+    bad.into_iter().filter_map(Result::err).for_each(|failure| output::note(failure.message));
+    let answered = answer(target, &parcels, max_staleness, layout, file.is_some()).await;
+    if let (Err(_), Err(bad)) = (&answered, &last_bad) {
+        output::note(&bad.message);
+    }
+    answered.and(last_bad.map(drop))
+}
+
+async fn answer(
+    target: &Target,
+    parcels: &[Bytes],
+    max_staleness: Option<Duration>,
+    layout: Layout,
+    is_of_file: bool,
+) -> Result {
     let client = target.client().await?;
-    let mut answers = pin!(client.where_many(parcels.clone(), max_staleness.unwrap_or_default()));
+    let mut answers = pin!(client.where_many(parcels.to_vec(), max_staleness.unwrap_or_default()));
     let (mut text, mut stalest, mut partial, mut first_gap) = (layout.header(), Duration::ZERO, 0, None);
-    for parcel in &parcels {
+    let mut unknown = Vec::new();
+    for parcel in parcels {
         let answer = answers.next().await.expect("each parcel has its answer");
         // The scans of the parcels before a failure are printed, but no header without any.
         if answer.is_err() && text != layout.header() {
@@ -51,6 +76,7 @@ pub async fn run(target: &Target, Args { mut parcels, file, max_staleness, layou
         if text.len() >= WRITE_BYTES && output::write(std::mem::take(&mut text).as_bytes())? == Reader::Gone {
             return Ok(());
         }
+        unknown.extend((scans.is_empty() && gap.is_none()).then_some(parcel));
         stalest = stalest.max(staleness.unwrap_or_default());
         if let Some(gap) = gap {
             partial += 1;
@@ -61,6 +87,11 @@ pub async fn run(target: &Target, Args { mut parcels, file, max_staleness, layou
         }
     }
     output::write(text.as_bytes())?;
+    // It may be a header, or a row of several columns.
+    if let Some(first) = unknown.first().filter(|_| is_of_file) {
+        let (of_all, first) = (count(parcels.len(), "parcel"), first.escape_ascii());
+        output::note(format!("Of {of_all}, {} had no scans. The first is `{first}`.", unknown.len()));
+    }
     match first_gap {
         None if max_staleness.is_some() => output::note(format!("It has all {}.", up_to(stalest))),
         None => {}
@@ -77,13 +108,14 @@ pub async fn run(target: &Target, Args { mut parcels, file, max_staleness, layou
 }
 
 fn lines_of(file: &Path) -> Result<Vec<OsString>> {
-    let lines: std::io::Result<Vec<_>> = match file == Path::new("-") {
-        true => std::io::stdin().lock().split(b'\n').collect(),
-        false => std::fs::read(file).and_then(|bytes| BufRead::split(&bytes[..], b'\n').collect()),
+    let ids = match file == Path::new("-") {
+        true => ids_in(std::io::stdin().lock()),
+        false => File::open(file).map_err(|error| error.to_string()).and_then(ids_in),
     };
-    let lines = lines.map_err(|error| Exit::BadInput.because(format!("{}: {error}", file.display())))?;
-    let ids = lines.iter().map(|line| line.strip_suffix(b"\r").unwrap_or(line)).filter(|id| !id.is_empty());
-    Ok(ids.map(|id| OsString::from_vec(id.to_vec())).collect())
+    let ids = ids.map_err(|problem| {
+        Exit::BadInput.because(format!("{}: {}", file.display(), output::one_line(&problem)))
+    })?;
+    Ok(ids.into_iter().map(OsString::from).collect())
 }
 
 fn up_to(staleness: Duration) -> String {

@@ -53,6 +53,7 @@ mod other_clusters;
 mod parcels;
 mod proxies;
 mod purge;
+mod read_back;
 mod reboots;
 mod receipts;
 mod recovery;

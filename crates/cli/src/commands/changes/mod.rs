@@ -1,5 +1,6 @@
 //! `rightlink changes`
 
+mod local_reader;
 mod saver;
 mod whole_lines;
 
@@ -154,7 +155,7 @@ fn lines(page: &ChangePage, json: bool, deletes: bool, notation: Notation) -> St
     let removal = |keys| match page.deleted_key(keys).filter(|_| deletes) {
         Some(key) if json => format!(
             "{}\n",
-            serde_json::json!({ "delete": notation.show_key(key), "key_hex": hex::encode(key) })
+            serde_json::json!({ "delete": notation.in_json(key, Notation::show_key), "key_hex": hex::encode(key) })
         ),
         Some(key) => format!("delete\t{}\n", notation.show_key(key)),
         None => replacement(keys, json, notation),
@@ -181,7 +182,9 @@ fn completion(time: SystemTime, json: bool) -> String {
 }
 
 fn replacement(keys: &Fences, json: bool, notation: Notation) -> String {
-    let (from, to) = (notation.show_bound(&keys.low), keys.high.key().map(|to| notation.show_bound(to)));
+    let show =
+        |bound| if json { notation.in_json(bound, Notation::show_bound) } else { notation.show_bound(bound) };
+    let (from, to) = (show(&keys.low), keys.high.key().map(|to| show(to)));
     if json {
         let (from_hex, to_hex) = (hex::encode(&keys.low[..]), keys.high.key().map(|to| hex::encode(&to[..])));
         let range = serde_json::json!({ "from": from, "to": to, "from_hex": from_hex, "to_hex": to_hex });

@@ -5,9 +5,17 @@
 
 use std::borrow::Cow;
 
+pub const SEPARATORS: [char; 4] = [',', ';', '\t', '|'];
+
 pub struct Cell<'a> {
     pub text: Cow<'a, str>,
     pub is_quoted: bool,
+}
+
+impl Cell<'_> {
+    pub fn is_blank(&self) -> bool {
+        self.text.trim().is_empty()
+    }
 }
 
 #[derive(PartialEq, Eq)]

@@ -1,6 +1,8 @@
 //! Makes a record of named fields, whether they are the cells of a row or the members of a JSON object.
 
 use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use encoding_rs::Encoding;
@@ -9,6 +11,7 @@ use rightlink_wire::{parcel_of, scan_fields};
 
 use super::times::Times;
 use crate::notation::KeyForm;
+use crate::record::{CSV_HEX_PREFIX, CSV_REPEATED_HEX_PREFIX};
 
 /// The flags that settle what an input leaves open.
 #[derive(Clone, clap::Args)]
@@ -24,6 +27,9 @@ pub struct Reading {
     pub encoding: Option<&'static Encoding>,
     #[arg(skip)]
     pub form: KeyForm,
+    /// Some record had fields that only the export of a table other than the default one has.
+    #[arg(skip)]
+    has_fields_of_a_table: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -105,6 +111,12 @@ impl Field<'_> {
 impl Reading {
     /// Returns the key and the value. No field is left out unless a flag says so.
     pub fn record(&self, fields: &[Field]) -> Result<(Bytes, Bytes), String> {
+        if self.form == KeyForm::Scans
+            && !fields.iter().any(|field| field.role == Role::Depot)
+            && fields.iter().any(|field| field.role == Role::Key || field.name == "series")
+        {
+            self.has_fields_of_a_table.store(true, Relaxed);
+        }
         let (key, value) = (self.key(fields)?, self.value(fields)?);
         if self.form != KeyForm::Scans && key.len() > MAX_TABLE_KEY_BYTES {
             return Err(format!(
@@ -119,7 +131,7 @@ impl Reading {
         let value_hex = find(fields, Role::ValueHex)?;
         let is_edited = |field: &&Field| match field.role {
             Role::Value => {
-                let value = value_hex.and_then(|hex| unhex(hex).ok());
+                let value = value_hex.and_then(|hex| hex::decode(hex).ok());
                 value.is_some_and(|value| field.text != String::from_utf8_lossy(&value))
             }
             _ => key_hex.is_some_and(|key| self.contradicts(field, key)),
@@ -135,6 +147,11 @@ impl Reading {
             )),
             None => Ok((key, value)),
         }
+    }
+
+    /// Whether what has been read for the default table is written as another's export would be.
+    pub fn may_be_of_a_table(&self) -> bool {
+        self.has_fields_of_a_table.load(Relaxed)
     }
 
     pub fn keeps_extra_fields(&self) -> bool {
@@ -159,12 +176,13 @@ impl Reading {
         let (depot, parcel) = (find(fields, Role::Depot)?, find(fields, Role::Parcel)?);
         let (micros, time) = (find(fields, Role::Micros)?, find(fields, Role::Time)?);
         if let Some(hex) = find(fields, Role::KeyHex)? {
-            return unhex(hex);
+            return unhex("key_hex", hex);
         }
         if self.form == KeyForm::Bytes {
             let is_empty_cell =
                 |field: &Field| field.role == Role::Key && field.json.is_none() && field.text.is_empty();
             let key = find(fields, Role::Key)?.filter(|_| !fields.iter().any(is_empty_cell));
+            check_not_rounded(fields, Role::Key, "key")?;
             return Ok(key.ok_or_else(|| missing("key"))?.to_owned().into());
         }
         let [depot_name, parcel_name] = self.form.field_names();
@@ -178,15 +196,7 @@ impl Reading {
             }
             None => {}
         }
-        let mut parcels =
-            fields.iter().filter(|field| field.role == Role::Parcel).filter_map(|field| field.json);
-        if let Some(number) =
-            parcels.find(|json| json.contains(['.', 'e', 'E']) && json.parse::<f64>().is_ok())
-        {
-            return Err(format!(
-                "the parcel {number} is a number that may have been rounded. Give the id as a string"
-            ));
-        }
+        check_not_rounded(fields, Role::Parcel, parcel_name)?;
         let depot = depot.ok_or_else(|| missing(depot_name))?.trim();
         let depot = depot.parse().map_err(|_| KeyError::Depot(depot.into()).to_string())?;
         let micros = match (micros, time) {
@@ -211,9 +221,19 @@ impl Reading {
                 "the extra field `{name}` would be lost. Give --extra-fields keep to store the fields beside the key as a \
                  JSON object, or --extra-fields drop"
             )),
-            (_, _, Some(hex)) => unhex(hex),
+            (_, _, Some(hex)) => unhex("value_hex", hex),
             _ => Ok(find(fields, Role::Value)?.ok_or_else(|| missing("value"))?.to_owned().into()),
         }
+    }
+}
+
+fn check_not_rounded(fields: &[Field], role: Role, name: &str) -> Result<(), String> {
+    let mut ids = fields.iter().filter(|field| field.role == role).filter_map(|field| field.json);
+    match ids.find(|json| json.contains(['.', 'e', 'E']) && json.parse::<f64>().is_ok()) {
+        Some(number) => Err(format!(
+            "the {name} {number} is a number that may have been rounded. Give the id as a string"
+        )),
+        None => Ok(()),
     }
 }
 
@@ -265,6 +285,11 @@ fn missing(name: &str) -> String {
     format!("the field `{name}` is missing")
 }
 
-fn unhex(text: &str) -> Result<Bytes, String> {
-    hex::decode(text).map(Bytes::from).map_err(|error| format!("bad hex: {error}"))
+/// Returns the digits of a cell in which an export has given bytes.
+pub fn hex_digits(text: &str) -> Option<&str> {
+    text.strip_prefix(CSV_HEX_PREFIX).or_else(|| text.strip_prefix(CSV_REPEATED_HEX_PREFIX))
+}
+
+fn unhex(name: &str, text: &str) -> Result<Bytes, String> {
+    hex::decode(text).map(Bytes::from).map_err(|error| format!("bad hex in `{name}`: {error}"))
 }

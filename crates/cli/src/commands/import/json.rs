@@ -9,9 +9,10 @@ use serde::de::{IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::fields::{Field, Reading, Role};
+use super::fields::{Field, Reading, Role, hex_digits};
 use super::parse::{Parsed, checked, in_parallel};
 use super::text::{MAX_RECORD_TEXT, Text};
+use crate::record::CSV_REPEATED_HEX_PREFIX;
 
 /// Turns each line into a record.
 pub fn lines(text: Text, reading: &Reading) -> impl Iterator<Item = Parsed> {
@@ -83,16 +84,21 @@ fn record(object: &str, reading: &Reading) -> Result<(Bytes, Bytes), String> {
     let Members(members) = serde_json::from_str(object).map_err(describe)?;
     let mut fields = Vec::with_capacity(members.len());
     for (JsonString(name), json) in &members {
-        let text = match json.get().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
+        let text: Cow<str> = match json.get().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
             Some(inside) if inside.contains('\\') => serde_json::from_str(json.get()).map_err(describe)?,
             inside => inside.unwrap_or(json.get()).into(),
         };
+        // Another program may have made JSON of an export's CSV.
+        let role = Role::of(name, reading.form);
+        let digits =
+            hex_digits(&text).filter(|_| matches!(role, Role::KeyHex | Role::ValueHex)).map(String::from);
+        let repeats_text = digits.is_some() && text.starts_with(CSV_REPEATED_HEX_PREFIX);
         fields.push(Field {
             name,
-            role: Role::of(name, reading.form),
-            text,
+            role,
+            text: digits.map_or(text, Cow::Owned),
             json: Some(json.get()),
-            repeats_text: false,
+            repeats_text,
         });
     }
     reading.record(&fields)

@@ -2,11 +2,13 @@
 //!
 //! The input is put in key order, and stored several stretches at a time, each on machines of its own.
 
+mod csv_head;
 mod csv_rows;
 mod csv_syntax;
 mod fields;
 mod ids;
 mod json;
+mod list;
 mod parse;
 mod sort;
 mod source;
@@ -25,16 +27,18 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use rightlink_client::{Client, LoadedDepots};
+use rightlink_client::{Client, Error, FailureKind, LoadedDepots};
 use rightlink_wire::{Fill, TABLE_PREFIX_BYTES, Write};
 use tokio::sync::mpsc;
 
 use self::fields::Reading;
 use self::ids::WriteIds;
+pub use self::list::ids_in;
 pub use self::parse::FORMATS;
-use self::parse::{BadLine, Parsed};
+use self::parse::{BadLine, Input, Parsed};
 use self::source::Source;
 use self::stretch::{Conflicts, Stretch, stretches};
+pub use self::text::Text;
 use crate::bulk::{self, Fate, Record};
 use crate::failure::{Exit, Failure, Result};
 use crate::notation::{InTable, Notation};
@@ -63,15 +67,17 @@ pub async fn run(target: &Target, mut args: Args) -> Result {
     target.addresses()?;
     args.reading.form = args.table.enter(target, Notation::default()).await?.form;
     let mut source = Source::open(args.file.as_deref())?;
-    let (total, ascends) = validate(parse::lines(source.read()?, &args.reading).1)?;
+    let validated = validate(parse::read(source.read()?, &args.reading).lines);
+    if args.reading.may_be_of_a_table() && !args.table.is_given() {
+        refuse_if_there_are_tables(target).await?;
+    }
+    let (total, ascends) = validated?;
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
     let reader = std::thread::spawn(move || {
-        let (title_lines, lines) = parse::lines(source.read()?, &args.reading);
-        if title_lines > 0 {
-            note(format!("Skipped {} before the header as a title.", count(title_lines, "line")));
-        }
+        let Input { lines, remark } = parse::read(source.read()?, &args.reading);
+        remark.into_iter().for_each(note);
         stretches(lines, ascends, |stretch| sender.blocking_send(stretch).is_ok())
             .map_err(|error| cannot_sort(&error))
     });
@@ -85,6 +91,20 @@ pub async fn run(target: &Target, mut args: Args) -> Result {
         }
     }
     tally.conclude(total)
+}
+
+/// Keeps a table's export out of the default table, where a forgotten flag would put it.
+async fn refuse_if_there_are_tables(target: &Target) -> Result {
+    match target.client().await?.tables().await {
+        Ok(tables) if tables.is_empty() => Ok(()),
+        // A cluster of format 9 has none.
+        Err(Error::Invalid { .. }) => Ok(()),
+        Ok(_) | Err(Error::Refused { kind: Some(FailureKind::Denied), .. }) => Err(Exit::BadInput.because(
+            "the input has records with no `depot`, as the export of a table has. Name their table with --table, or give \
+             --table default. Nothing was imported.",
+        )),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn cannot_sort(error: &std::io::Error) -> Failure {

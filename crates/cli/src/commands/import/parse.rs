@@ -11,6 +11,7 @@ use rightlink_wire::Write;
 use super::fields::Reading;
 use super::text::Text;
 use super::{csv_rows, json};
+use crate::notation::KeyForm;
 use crate::output::one_line;
 
 /// A thread takes some milliseconds for this much text, and far less to start.
@@ -49,28 +50,36 @@ impl fmt::Display for BadLine {
 
 pub type Parsed = Result<Line, BadLine>;
 
-/// Tells the format by how the input begins. Returns how many lines are skipped as a title, and the records.
-pub fn lines<'a>(
-    input: impl Read + 'a,
-    reading: &'a Reading,
-) -> (usize, Box<dyn Iterator<Item = Parsed> + 'a>) {
+/// The records of an input.
+pub struct Input<'a> {
+    pub lines: Box<dyn Iterator<Item = Parsed> + 'a>,
+    /// What its owner should know of how it is read.
+    pub remark: Option<String>,
+}
+
+impl<'a> Input<'a> {
+    pub fn of(lines: impl Iterator<Item = Parsed> + 'a) -> Input<'a> {
+        Input { lines: Box::new(lines), remark: None }
+    }
+}
+
+/// Tells the format by how the input begins.
+pub fn read<'a>(input: impl Read + 'a, reading: &'a Reading) -> Input<'a> {
     let mut text = Text::new(input, reading.encoding);
     let head = match text.peek() {
         Ok(head) => head,
-        Err(error) => {
-            return (0, Box::new([checked(1, Err(format!("cannot be read: {error}")))].into_iter()));
-        }
+        Err(error) => return Input::of([checked(1, Err(format!("cannot be read: {error}")))].into_iter()),
     };
+    // A key may begin with a brace, as a GUID does.
+    let is_key =
+        |rest: &[u8]| reading.form == KeyForm::Bytes && rest.first().is_some_and(u8::is_ascii_alphanumeric);
     match head.trim_ascii_start() {
         [b'[', rest @ ..] if matches!(rest.trim_ascii_start(), [b'{' | b']', ..]) => {
-            (0, Box::new(json::objects(text, reading)))
+            Input::of(json::objects(text, reading))
         }
-        [b'{', b'\r' | b'\n', ..] => (0, Box::new(json::objects(text, reading))),
-        [b'{', ..] => (0, Box::new(json::lines(text, reading))),
-        _ => {
-            let (title_lines, rows) = csv_rows::rows(text, reading);
-            (title_lines, Box::new(rows))
-        }
+        [b'{', b'\r' | b'\n', ..] => Input::of(json::objects(text, reading)),
+        [b'{', rest @ ..] if !is_key(rest) => Input::of(json::lines(text, reading)),
+        _ => csv_rows::rows(text, reading),
     }
 }
 

@@ -4,7 +4,7 @@ use clap::{Args, Command, FromArgMatches};
 use rightlink_client::ScanKey;
 
 use super::fields::Reading;
-use super::parse::{Line, Parsed, lines};
+use super::parse::{self, Line, Parsed};
 use crate::notation::{KeyForm, Notation};
 
 fn parsed(input: &str) -> Vec<String> {
@@ -78,7 +78,7 @@ fn records_beyond_the_limits_are_bad_lines() {
 fn read(input: &[u8], flags: &str) -> Vec<Parsed> {
     let command = Reading::augment_args(Command::new("import").no_binary_name(true));
     let flags = command.get_matches_from(flags.split_whitespace().map(|flag| flag.replace('_', " ")));
-    lines(input, &Reading::from_arg_matches(&flags).unwrap()).1.collect()
+    parse::read(input, &Reading::from_arg_matches(&flags).unwrap()).lines.collect()
 }
 
 /// Returns the value of the input's one record, whose key must be the usual one, or else the first fault.
@@ -204,6 +204,8 @@ fn whatever_scan_prints_of_a_table_is_read_back_exactly() {
         br"\x41",
         b"=1",
         b"007",
+        "\u{feff}a".as_bytes(),
+        b"3.4E+17",
         &timed[0],
     ];
     let keys = bytes
@@ -220,7 +222,11 @@ fn whatever_scan_prints_of_a_table_is_read_back_exactly() {
             reading.form = form;
             for (text, number) in [(json, 1), (csv, 2)] {
                 let record = Line { number, key: key.to_vec().into(), value: value.to_vec().into() };
-                assert_eq!(Vec::from_iter(lines(text.as_bytes(), &reading).1), [Ok(record)], "{text}");
+                assert_eq!(
+                    Vec::from_iter(parse::read(text.as_bytes(), &reading).lines),
+                    [Ok(record)],
+                    "{text}"
+                );
             }
         }
     }
@@ -533,4 +539,80 @@ fn digits_that_may_be_a_date_or_have_lost_a_zero_are_refused() {
         let flags = format!("--time-format {format} --time-zone UTC");
         assert_eq!(read(format!("17,{time},p,v").as_bytes(), &flags)[0].is_ok(), is_read, "{time}");
     }
+}
+
+/// Returns the records of an input for a table of this form as `key=value`, or else its first fault.
+fn records_for(form: KeyForm, input: &str) -> Result<String, String> {
+    let command = Reading::augment_args(Command::new("import").no_binary_name(true));
+    let mut reading = Reading::from_arg_matches(&command.get_matches_from([""; 0])).unwrap();
+    reading.form = form;
+    let show = |line: Line| format!("{}={} ", line.key.escape_ascii(), line.value.escape_ascii());
+    parse::read(input.as_bytes(), &reading)
+        .lines
+        .map(|line| line.map(show).map_err(|bad| bad.to_string()))
+        .collect()
+}
+
+/// Bug 775.
+#[test]
+fn a_saved_file_of_bytes_gives_the_records_of_a_clean_one() {
+    for input in [
+        "a,\"3,5\"\nb,\"4,5\"",
+        "a;\"3,5\"\nb;\"4,5\"",
+        "key;value\na;3,5\nb;4,5",
+        "sep=;\r\na;3,5\r\nb;4,5",
+        "sep=;\r\nkey;value\r\na;3,5\r\nb;4,5",
+        "Loads, January;\n;\nvalue;key\n3,5;a\n\u{feff}value;key\n4,5;b",
+        r#"{"key":"a","value":"3,5","key_hex":null,"value_hex":"\\X332c35"}
+           {"key":null,"value":"4,5","key_hex":"\\x62"}"#,
+    ] {
+        assert_eq!(records_for(KeyForm::Bytes, input).as_deref(), Ok("a=3,5 b=4,5 "), "{input}");
+    }
+    for (input, records) in [("a\t1,2,3\n", "a=1,2,3 "), ("{5e-1},x\nkey,y", "{5e-1}=x key=y ")] {
+        assert_eq!(records_for(KeyForm::Bytes, input).as_deref(), Ok(records));
+    }
+}
+
+/// Bug 775.
+#[test]
+fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
+    for (input, cause) in [
+        ("a;3,5\nb;4,5", "line 1: both `,` and `;`"),
+        ("a\t52.5,13.4", "line 1: both `,` and `\\t`"),
+        ("a;b;3,5", "line 1: both `,` and `;`"),
+        ("Loads, January\na|Meier, Anna\nb|Okafor, Ben", "line 1: both `,` and `|`"),
+        ("Loads, January\nvalue,key\n1,a", "line 1: this may be a title or a record"),
+        ("name,value\na,1", "line 1: this may be a header or a record"),
+        ("key,value\na,1\nKEY,Value", "line 3: this may be a header or a record"),
+        ("key,value\na,1\nvalue,key\n2,b", "line 3: this may be a header or a record"),
+        ("key,value\n3.40434E+17,1", "line 2: the key `3.40434E+17` is a number that"),
+        (r#"{"key":3.40434e17,"value":1}"#, "line 1: the key 3.40434e17 is a number that"),
+    ] {
+        let outcome = records_for(KeyForm::Bytes, input);
+        assert!(outcome.as_ref().is_err_and(|fault| fault.starts_with(cause)), "{input}: {outcome:?}");
+    }
+}
+
+/// Bug 784.
+#[test]
+fn a_value_of_several_lines_is_refused_only_if_those_are_written_as_records() {
+    for value in ["Freight\nHall 4, Dock 2\nLeipzig, Germany", "{\n  \"a\": 1,\n  \"b\": 2,\n  \"c\": 3\n}"] {
+        let input = format!("key,value\na,\"{}\"\n", value.replace('"', "\"\""));
+        assert_eq!(
+            records_for(KeyForm::Bytes, &input),
+            Ok(format!("a={} ", value.as_bytes().escape_ascii()))
+        );
+    }
+    for input in ["a,\"fragile\nb,box 9\"", "a, \"fragile\nb, box 9\"", "a,\"fragile, heavy\nb,x\nc,9\""] {
+        assert!(records_for(KeyForm::Bytes, input).unwrap_err().contains("import it as JSON"), "{input}");
+    }
+}
+
+#[test]
+fn the_export_of_another_kind_of_table_names_the_flag() {
+    for form in [KeyForm::Timed, KeyForm::Bytes] {
+        let export = crate::record::csv_header(form) + "\n4,0,a,v,,";
+        assert!(records_for(KeyForm::Scans, &export).unwrap_err().contains("--table"));
+    }
+    assert!(records_for(KeyForm::Timed, "4,0,a").unwrap_err().contains("(series, time, id, value)"));
 }

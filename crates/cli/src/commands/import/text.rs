@@ -17,6 +17,7 @@ pub struct Text<'a> {
     /// A decoder writes U+FFFD for the bytes that it cannot read.
     is_decoded: bool,
     is_broken: bool,
+    if_not_text: &'static str,
 }
 
 impl<'a> Text<'a> {
@@ -25,7 +26,15 @@ impl<'a> Text<'a> {
         let mut decoder = DecodeReaderBytesBuilder::new();
         decoder.encoding(encoding).bom_override(true).strip_bom(true).utf8_passthru(true);
         let input = Box::new(BufReader::with_capacity(1 << 16, decoder.build(input)));
-        Text { input, number: 0, is_decoded: encoding.is_some(), is_broken: false }
+        Text { input, number: 0, is_decoded: encoding.is_some(), is_broken: false, if_not_text: NOT_UTF_8 }
+    }
+
+    /// Does the same for a command that has no `--encoding`.
+    pub fn without_flag(input: impl Read + 'a) -> Text<'a> {
+        Text {
+            if_not_text: "it is not text in UTF-8, or in UTF-16 with a byte order mark. Save it as UTF-8",
+            ..Text::new(input, None)
+        }
     }
 
     /// Returns the first bytes, which are still to be read afterwards.
@@ -48,7 +57,7 @@ impl<'a> Text<'a> {
                 Err("it is not in the --encoding that was given".into())
             }
             Ok(text) if !text.contains('\0') => Ok(text),
-            _ => Err(NOT_UTF_8.into()),
+            _ => Err(self.if_not_text.into()),
         }
     }
 

@@ -1,0 +1,153 @@
+//! Works out from the first lines of CSV what its separator is, and where its header and its records begin.
+
+use std::borrow::Cow;
+
+use super::csv_syntax::{BadQuote, Cell, SEPARATORS, cells};
+use super::fields::{Role, hex_digits};
+use crate::notation::KeyForm;
+
+/// The header is looked for in this many lines.
+pub const HEAD_LINES: usize = 100;
+
+/// How an input begins.
+pub struct Head {
+    pub separator: char,
+    /// So many lines come before the header, or before the first record if there is none.
+    pub title_lines: usize,
+    pub header: Option<Vec<String>>,
+}
+
+/// The index of a line, and why the input cannot be read with certainty.
+pub type Doubt = (usize, String);
+
+/// Returns a column's role. An empty cell under `key` could not be told from a scan's, so only a table of bytes has such a column.
+pub fn role_of_column(name: &str, form: KeyForm) -> Role {
+    Some(Role::of(name, form))
+        .filter(|&role| role != Role::Key || form == KeyForm::Bytes)
+        .unwrap_or(Role::Extra)
+}
+
+impl Head {
+    pub fn find(lines: &[&str], form: KeyForm) -> Result<Head, Doubt> {
+        if form == KeyForm::Bytes { Head::of_bytes(lines) } else { Head::of_scans(lines, form) }
+    }
+
+    /// Goes by the first line that is a header or could be a record. Only a header can follow a title, since anything else may be a
+    /// record with a mistake in it.
+    fn of_scans(lines: &[&str], form: KeyForm) -> Result<Head, Doubt> {
+        for (index, line) in lines.iter().enumerate() {
+            if let Some(head) = Head::with_header(index, line, form) {
+                return Ok(head);
+            }
+            for (other, kind) in [(KeyForm::Timed, "a timed table"), (KeyForm::Bytes, "a table of bytes")] {
+                if Head::with_header(index, line, other).is_some_and(|head| head.has(Role::Value, other)) {
+                    return Err((
+                        index,
+                        format!("this is the header of {kind}. Name that table with --table"),
+                    ));
+                }
+            }
+            let signs = SEPARATORS.into_iter().filter_map(|it| Some((sign_of_a_record(line, it)?, it)));
+            if let Some((_, separator)) = signs.min() {
+                return Ok(Head { separator, title_lines: 0, header: None });
+            }
+        }
+        Ok(Head { separator: ',', title_lines: 0, header: None })
+    }
+
+    /// Here any line of two cells may be a record, so a title can have only one.
+    fn of_bytes(lines: &[&str]) -> Result<Head, Doubt> {
+        for (index, line) in lines.iter().enumerate() {
+            let Some(head) = Head::with_header(index, line, KeyForm::Bytes) else { continue };
+            let is_title = |line: &&str| {
+                cells(line, head.separator)
+                    .is_ok_and(|row| row.iter().filter(|it| !it.is_blank()).count() < 2)
+            };
+            match lines[..index].iter().position(|line| !is_title(line)) {
+                None => return Ok(head),
+                Some(early) if head.has(Role::Value, KeyForm::Bytes) => {
+                    let problem = format!(
+                        "this may be a title or a record, and line {} a header or a record. Begin the file with its header",
+                        index + 1
+                    );
+                    return Err((early, problem));
+                }
+                Some(_) => {}
+            }
+        }
+        let first = lines.iter().position(|line| !line.trim().is_empty()).unwrap_or_default();
+        let (separator, title_lines) = match lines.get(first).and_then(|line| declared_separator(line)) {
+            Some(separator) => (separator, first + 1),
+            None => (only_separator(&lines[first..]).map_err(|problem| (first, problem))?, 0),
+        };
+        let start = first.max(title_lines);
+        let row = lines.get(start).and_then(|line| cells(line, separator).ok()).unwrap_or_default();
+        if row.iter().any(|cell| cell.text.trim().eq_ignore_ascii_case("value")) {
+            let problem =
+                "this may be a header or a record. Begin the file with a header that names `key` and `value`";
+            return Err((start, problem.into()));
+        }
+        Ok(Head { separator, title_lines, header: None })
+    }
+
+    /// Returns the head of an input whose header is this line, if that names a key.
+    fn with_header(index: usize, line: &str, form: KeyForm) -> Option<Head> {
+        let mut heads = SEPARATORS.into_iter().filter_map(|separator| {
+            let names = cells(line, separator).ok()?.into_iter().map(|cell| cell.text.into()).collect();
+            Some(Head { separator, title_lines: index, header: Some(names) })
+        });
+        heads.find(|head| {
+            let has = |role| head.has(role, form);
+            has(Role::Key) || has(Role::Depot) && has(Role::Parcel) && (has(Role::Time) || has(Role::Micros))
+        })
+    }
+
+    fn has(&self, role: Role, form: KeyForm) -> bool {
+        self.header.iter().flatten().any(|name| role_of_column(name, form) == role)
+    }
+}
+
+/// Reads a spreadsheet's line such as `sep=;`.
+fn declared_separator(line: &str) -> Option<char> {
+    let rest = line.trim_end_matches(['\r', '\n']).trim_matches('"').strip_prefix("sep=")?;
+    SEPARATORS.into_iter().find(|&separator| rest.chars().eq([separator]))
+}
+
+/// Returns the separator that comes first in these keys and values, unless another would fit most of them too.
+fn only_separator(lines: &[&str]) -> Result<char, String> {
+    let lines = Vec::from_iter(lines.iter().filter(|line| !line.trim().is_empty()));
+    let earliest = lines.first().and_then(|line| {
+        let splits = |&separator: &char| {
+            cells(line, separator).map_or_else(|quote| quote == BadQuote::Open, |row| row.len() > 1)
+        };
+        SEPARATORS.into_iter().filter(splits).filter_map(|it| Some((line.find(it)?, it))).min()
+    });
+    let fits_most = |separator| {
+        let is_pair = |row: Vec<Cell>| row.get(2..).is_some_and(|surplus| surplus.iter().all(Cell::is_blank));
+        2 * lines.iter().filter(|line| cells(line, separator).is_ok_and(is_pair)).count()
+            >= lines.len().max(1)
+    };
+    let mut likely =
+        SEPARATORS.into_iter().filter(|&it| earliest.is_some_and(|(_, first)| first == it) || fits_most(it));
+    match (likely.next(), likely.next()) {
+        (Some(one), Some(other)) => {
+            let [one, other] = [one, other].map(char::escape_default);
+            Err(format!(
+                "both `{one}` and `{other}` could separate the keys from the values. Begin the file with a header, \
+                 `key{one}value` or `key{other}value`"
+            ))
+        }
+        (only, _) => Ok(only.unwrap_or(',')),
+    }
+}
+
+/// Returns which cell of the line has a depot or exported bytes, if the line could begin a record. Its quotes need not pair up.
+fn sign_of_a_record(line: &str, separator: char) -> Option<usize> {
+    let row: Vec<Cow<str>> = match cells(line, separator) {
+        Ok(row) => row.into_iter().map(|cell| cell.text).collect(),
+        Err(_) => line.split(separator).map(|text| text.replace('"', "").into()).collect(),
+    };
+    let texts = || row.iter().map(|text| text.trim());
+    let is_wide = texts().filter(|text| !text.is_empty()).count() >= 3;
+    texts().position(|text| (is_wide && text.parse::<u32>().is_ok()) || hex_digits(text).is_some())
+}
