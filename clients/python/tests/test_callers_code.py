@@ -13,7 +13,7 @@ from cluster import Cluster, rightlink
 
 from rightlink import AsyncClient, Client, Invalid, Key, Selection
 
-PAGE_BYTES = 1 << 20
+PAGE_BYTES = 256 << 10
 
 
 def test_put_many_keeps_each_key_with_its_value_while_the_mapping_changes(client: Client) -> None:

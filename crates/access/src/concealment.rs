@@ -28,10 +28,7 @@ impl Pass {
     #[inline]
     pub fn conceal(&self, response: &mut Response) {
         if let Some(route) = &mut response.route {
-            let Route { fences, neighbours, group: _, leader: _, replicas: _ } = &mut **route;
-            // A route for no keys still names machines to ask.
-            *fences = self.narrow(fences.clone()).unwrap_or_else(|| Fences::new(&[], Some(&[])));
-            neighbours.retain_mut(|(keys, _)| self.narrow(keys.clone()).map(|own| *keys = own).is_some());
+            narrow_route(route, |keys| self.narrow(keys));
         }
         match &mut response.outcome {
             Outcome::Located { path } => path
@@ -45,4 +42,22 @@ impl Pass {
             _ => {}
         }
     }
+}
+
+fn narrow_route(route: &mut Route, narrow: impl Fn(Fences) -> Option<Fences>) {
+    let Route { fences, neighbours, group: _, leader: _, replicas: _ } = route;
+    // A route for no keys still names machines to ask.
+    *fences = narrow(fences.clone()).unwrap_or_else(|| Fences::new(&[], Some(&[])));
+    neighbours.retain_mut(|(keys, _)| narrow(keys.clone()).map(|own| *keys = own).is_some());
+}
+
+/// Bug 803.
+#[test]
+fn a_route_keeps_only_its_callers_part_of_each_neighbour() {
+    let (range, group) = (|low: u8, high: u8| Fences::new(&[low], Some(&[high])), rightlink_tree::GroupId(1));
+    let neighbours = [range(0, 2), range(2, 4), range(5, 8), range(8, 9)].map(|keys| (keys, group)).into();
+    let mut route =
+        Route { fences: range(4, 5), group, leader: "a".into(), replicas: Vec::new(), neighbours };
+    narrow_route(&mut route, |keys| keys.intersect(&range(3, 6)));
+    assert_eq!(route.neighbours, [(range(3, 4), group), (range(5, 6), group)]);
 }

@@ -182,6 +182,19 @@ fn a_padded_request_for_the_roster_is_not_passed_on() {
     }
 }
 
+/// Bug 809.
+#[test]
+fn the_depots_of_any_load_are_passed_on() {
+    let mut loaded = crate::admin::LoadedDepots::default();
+    for depot in 0..1000u32 {
+        loaded
+            .note(&[&depot.to_be_bytes()[..], &5u64.to_be_bytes(), &[b'p'; 1000]].concat(), u32::MAX.into());
+    }
+    let (mut proxy, request) = (stalled_proxy(), AdminRequest::PlaceEdges(loaded.into_largest()));
+    proxy.handle_request(Time::ZERO, ClientId(1), Request::new(1, Op::from(&request)));
+    assert_eq!(proxy.in_flight(), 1);
+}
+
 #[test]
 fn values_that_no_machine_takes_do_not_pile_up() {
     let mut proxy = stalled_proxy();

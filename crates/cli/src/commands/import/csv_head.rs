@@ -123,7 +123,11 @@ fn only_separator(lines: &[&str]) -> Result<char, String> {
         SEPARATORS.into_iter().filter(splits).filter_map(|it| Some((line.find(it)?, it))).min()
     });
     let fits_most = |separator| {
-        let is_pair = |row: Vec<Cell>| row.get(2..).is_some_and(|surplus| surplus.iter().all(Cell::is_blank));
+        // A key with a stray quote has been cut out of a value that another separator's file has quoted.
+        let is_pair = |row: Vec<Cell>| {
+            (row[0].is_quoted || !row[0].text.contains('"'))
+                && row.get(2..).is_some_and(|surplus| surplus.iter().all(Cell::is_blank))
+        };
         2 * lines.iter().filter(|line| cells(line, separator).is_ok_and(is_pair)).count()
             >= lines.len().max(1)
     };

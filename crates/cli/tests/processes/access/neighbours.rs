@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rightlink_client::ScanKey;
 use rightlink_gateway::proto;
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Outcome, Request, Response};
+use rightlink_wire::{Op, Outcome, Response};
 
 use super::intruder::Intruder;
 use super::{get, issue, start_of};
@@ -61,33 +61,19 @@ async fn routes_paths_and_refusals_end_at_a_scanners_depots() {
     assert!(message.starts_with("refused:%2017..18:"), "{message}");
 }
 
-/// Bugs 803 and 811.
+/// Bug 811.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_scanner_is_told_of_the_machines_and_of_no_range_beside_its_own() {
+async fn a_narrow_role_is_told_of_the_machines_by_a_route_that_has_none_of_its_keys() {
     let cluster = Cluster::up(3, "--secure --leaf-records 8");
-    let key = |depot, parcel: u32| -> Bytes { ScanKey::new(depot, 5, format!("1Z{parcel:03}")).encode() };
-    let keys = (16..=18).flat_map(|depot| (0..50).map(move |parcel| key(depot, parcel)));
-    put_all(&cluster.client().await, &keys.map(|key| (key.clone(), value_of(&key))).collect()).await;
-    let line_of = |dir: &std::path::Path| Intruder::new(&cluster, 0, Some(dir)).connect().unwrap();
-    let mut lines =
-        [cluster.local.admin_dir().unwrap(), issue(&cluster, "gate", "scanner:17")].map(|dir| line_of(&dir));
-    let mut ask = |who: usize, op| {
-        let request = Request { wants_neighbours: true, ..Request::new(1, op) };
-        lines[who].write(|out| request.encode_frame(out)).unwrap();
-        Response::decode(lines[who].frame().unwrap()).unwrap()
-    };
-    let depot = Fences::new(&start_of(17), Some(&start_of(18)));
-    let shown = eventually("a route has neighbours outside the depot", async || {
-        let group = ask(0, get(&key(17, 25))).route?.group;
-        cluster.run(&format!("move 16/5/1Z025 --to {}", if group.0 == 1 { 2 } else { 1 }));
-        let [before, shown, after] = [0, 1, 0].map(|who| ask(who, get(&key(17, 25))));
-        let has_others =
-            |it: Response| it.route.is_some_and(|it| it.neighbours.iter().any(|it| !depot.encloses(&it.0)));
-        (has_others(before) && has_others(after)).then(|| ranges_in(shown)).filter(|it| !it.is_empty())
+    let key = |parcel: u32| -> Bytes { ScanKey::new(16, 5, format!("1Z{parcel:03}")).encode() };
+    cluster.run("table create other --key bytes").succeeds();
+    put_all(&cluster.client().await, &(0..50).map(key).map(|key| (key.clone(), value_of(&key))).collect())
+        .await;
+    let mut line =
+        Intruder::new(&cluster, 0, Some(&issue(&cluster, "door", "app:other=read"))).connect().unwrap();
+    eventually("a route names the machines and no keys", async || {
+        let route = line.call(&Op::Locate { key: key(0) }).unwrap().route?;
+        (route.fences.is_empty() && route.replicas.len() == 3).then_some(())
     })
     .await;
-    assert!(shown.iter().all(|range| depot.encloses(range)), "{shown:?}");
-
-    let route = ask(1, Op::Locate { key: key(16, 0) }).route.expect("it names the machines");
-    assert!(route.fences.is_empty() && route.neighbours.is_empty() && route.replicas.len() == 3, "{route:?}");
 }
