@@ -64,15 +64,11 @@ async fn routes_paths_and_refusals_end_at_a_scanners_depots() {
 /// Bug 811.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_narrow_role_is_told_of_the_machines_by_a_route_that_has_none_of_its_keys() {
-    let cluster = Cluster::up(3, "--secure --leaf-records 8");
-    let key = |parcel: u32| -> Bytes { ScanKey::new(16, 5, format!("1Z{parcel:03}")).encode() };
-    cluster.run("table create other --key bytes").succeeds();
-    put_all(&cluster.client().await, &(0..50).map(key).map(|key| (key.clone(), value_of(&key))).collect())
-        .await;
-    let mut line =
-        Intruder::new(&cluster, 0, Some(&issue(&cluster, "door", "app:other=read"))).connect().unwrap();
+    let cluster = Cluster::up(3, "--secure");
+    let caller = Intruder::new(&cluster, 0, Some(&issue(&cluster, "door", "app:loads=read")));
+    let mut line = caller.connect().unwrap();
     eventually("a route names the machines and no keys", async || {
-        let route = line.call(&Op::Locate { key: key(0) }).unwrap().route?;
+        let route = line.call(&Op::Locate { key: start_of(16) }).unwrap().route?;
         (route.fences.is_empty() && route.replicas.len() == 3).then_some(())
     })
     .await;
