@@ -8,7 +8,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from types import FrameType
 from typing import Any
@@ -204,9 +204,14 @@ def test_a_signal_ends_a_write_which_the_next_shuts_out_and_that_of_another_thre
         other = threads.submit(client.put, others_key, b"patient")
         until("the other put is on its way", lambda: value_of(tap.writes[-1]) == b"patient")
         interrupt_put(client)
-        client.put(key, b"next")
+        # Bug 772. Until the other put has ended, no id can shut the interrupted one out, so only other keys are written.
+        following = threads.submit(client.put, key, b"next")
+        client.put(Key(7, 3, "P"), b"next")
+        assert not wait([following], timeout=0.3).done
         tap.fate_of = lambda _: Fate.PASS
-        assert other.result() and client.get(others_key) == b"patient"
+        assert other.result() and following.result()
+        tap.deliver_held()
+        assert client.get_many([key, others_key]) == [b"next", b"patient"]
 
 
 def test_closing_a_client_tells_what_became_of_each_of_many_writes(shared: Cluster, client: Client) -> None:
