@@ -26,6 +26,7 @@ impl Pass {
 
     /// Narrows every range of the response. A narrower route is as good a hint for its keys.
     #[inline]
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn conceal(&self, response: &mut Response) {
         if let Some(route) = &mut response.route {
             narrow_route(route, |keys| self.narrow(keys));
@@ -39,7 +40,21 @@ impl Pass {
             Outcome::Snapshots(all) => {
                 all.iter_mut().for_each(|open| _ = open.snapshot.narrow(|keys| self.narrow(keys)))
             }
-            _ => {}
+            // Their rows and cursors lie within the request's own keys, or its role has every key that they can name.
+            Outcome::Written
+            | Outcome::Cleared { .. }
+            | Outcome::Value(_)
+            | Outcome::Page(_)
+            | Outcome::Admin(_)
+            | Outcome::Pong
+            | Outcome::Kept
+            | Outcome::Revised(_)
+            | Outcome::Found { .. }
+            | Outcome::Changes(_)
+            | Outcome::Summary(_)
+            | Outcome::Whereabouts(_)
+            | Outcome::Unmet(_)
+            | Outcome::Swept(_) => {}
         }
     }
 }

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use rightlink_client::ScanKey;
+use rightlink_protocol::roster::Catalogue;
 use rightlink_tree::Fences;
-use rightlink_wire::{TableId, ordinary_keys};
+use rightlink_wire::{RESERVED_START, TableId, ordinary_keys};
 use serde_json::{Value, json};
 
 /// The names that some tables have, or had.
@@ -17,11 +18,17 @@ impl FromIterator<(TableId, String)> for TableNames {
     }
 }
 
+impl From<&Catalogue> for TableNames {
+    fn from(tables: &Catalogue) -> TableNames {
+        tables.iter().map(|table| (table.id, table.name.clone())).collect()
+    }
+}
+
 impl TableNames {
     /// Returns ``LOW..HIGH of the table `NAME` `` for each table that has some of the keys. Its bounds can be given with `--table NAME`.
     pub fn show(&self, keys: &Fences) -> String {
         let (first, last) = (TableId::of(&keys.low), keys.high.key().and_then(|high| TableId::of(high)));
-        if first.is_none() && last.is_none() {
+        if first.is_none() && last.is_none() && !keys.high.is(RESERVED_START) {
             return ScanKey::show_range(keys);
         }
         let mut ids = Vec::from_iter(self.0.keys().copied().chain(first).chain(last));

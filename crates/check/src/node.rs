@@ -13,6 +13,14 @@ pub(crate) fn check_each(replica: &Replica, report: &mut Report) {
                 let detail = format!("in group {} on {}, {what}", replica.group, replica.machine);
                 report.violation(flaw.at(&node.fact, detail));
             }
+            // The upgrade that removes them may have just ended.
+            if node.ext.has_stray_entries && !node.leaving {
+                let detail = format!(
+                    "in group {} on {}, an entry of the parcel index points outside the default table",
+                    replica.group, replica.machine
+                );
+                report.not_settled(Flaw::StrayEntry.at(&node.fact, detail));
+            }
         }
         check_disjoint(page, replica, report);
     }

@@ -72,6 +72,8 @@ pub enum Flaw {
     ParentAhead,
     /// The parent does not know of a node, and nobody is going to tell it.
     Orphan,
+    /// An entry of the parcel index points outside the default table.
+    StrayEntry,
 }
 
 impl Report {

@@ -41,7 +41,8 @@ impl Summariser {
     }
 
     pub fn add(&mut self, node: &NodeReport) {
-        let is_flagged = node.leaving || node.unposted || node.unlinked || node.is_root;
+        let is_flagged =
+            node.leaving || node.unposted || node.unlinked || node.is_root || node.ext.has_stray_entries;
         if is_flagged || node.contents == ContentsReport::Unreadable || flaw_of(node, self.group).is_some() {
             self.note_irregular(&node.fact.fences);
         }

@@ -56,6 +56,10 @@ pub struct InTable {
 }
 
 impl InTable {
+    pub fn name(&self) -> Option<&str> {
+        self.table.as_deref()
+    }
+
     pub fn is_given(&self) -> bool {
         self.table.is_some()
     }

@@ -294,11 +294,16 @@ pub enum DiskEvent {
 pub struct Digest {
     pub contents: ContentsReport,
     pub size: Size,
+    pub has_stray_entries: bool,
 }
 
 impl Digest {
     pub fn of(records: &Records) -> Digest {
-        Digest { contents: ContentsReport::of_leaf(records), size: Size::of(records) }
+        Digest {
+            contents: ContentsReport::of_leaf(records),
+            size: Size::of(records),
+            has_stray_entries: crate::admin::has_stray_entries(records),
+        }
     }
 }
 

@@ -135,7 +135,6 @@ impl Stage {
             "place-hold" => self.place_hold()?,
             "table" => self.change_table(&mut line)?,
             "scan-table" => seen = Some(self.scan_table(&mut line)?),
-            "count-stored" => seen = Some(self.count_stored(&mut line)?),
             "scan-stored" => seen = Some(self.scan_stored(&mut line)?),
             "retention" => self.set_retention()?,
             "index" => self.switch_index(line.word()?)?,

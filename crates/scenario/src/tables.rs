@@ -68,16 +68,6 @@ impl Stage {
         self.count_rows(Scan::of(&parse_table(line.word()?)?.keys()), Scope::Tree, line)
     }
 
-    /// `count-stored => N`. It counts the entries of the parcel index too, as `rightlink check` does.
-    pub fn count_stored(&mut self, line: &mut Line<'_>) -> Result<String> {
-        let seen = self.world.settle()?.records.to_string();
-        if line.expectation() == Some(&seen) {
-            Ok(seen)
-        } else {
-            Err(Flop::Unmet(format!("{seen} are stored")))
-        }
-    }
-
     fn count_rows(&mut self, mut scan: Scan, scope: Scope, line: &mut Line<'_>) -> Result<String> {
         let (client, mut rows) = (self.cast.client(Who::parse(line), &mut self.world)?, 0);
         let seen = loop {

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_client::ScanKey;
 use rightlink_tree::Level;
 
 use super::{addresses, remains};
+use crate::table_names::TableNames;
 use crate::words::list;
 use crate::{Anomaly, Census};
 
@@ -59,7 +59,7 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
             } else {
                 "changes to the interior nodes over"
             },
-            ScanKey::show_range(&handoff.to.fences),
+            TableNames::from(census.roster.tables()).show(&handoff.to.fences),
             members(*giver),
             members(handoff.to.group),
         ),
@@ -71,7 +71,7 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
         Anomaly::Unreadable { group, keys } => format!(
             "Reads of {} fail, since their pages are damaged on every replica of group {group} that answers. Check the \
              disks of {}.",
-            ScanKey::show_range(keys),
+            TableNames::from(census.roster.tables()).show(keys),
             members(*group)
         ),
         Anomaly::Unreachable { .. } => return None,

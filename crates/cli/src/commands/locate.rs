@@ -26,7 +26,11 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let notation = args.table.enter(target, args.notation).await?;
     let key = notation.bound(&args.key)?;
     let location = target.client().await?.locate(key).await?;
-    if args.json { output::line(to_json(&location)) } else { output::line(to_text(&location, notation)) }
+    if args.json {
+        output::line(to_json(&location, |bound| Notation { hex: false, ..notation }.show_bound(bound)))
+    } else {
+        output::line(to_text(&location, notation))
+    }
 }
 
 fn to_text(Location { path, route }: &Location, notation: Notation) -> String {

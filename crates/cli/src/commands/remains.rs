@@ -8,7 +8,8 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::Census;
 use rightlink_census::diagnosis::last_copies_on;
-use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
+use rightlink_census::table_names::TableNames;
+use rightlink_client::{AdminConnection, Error, FailureKind};
 use rightlink_protocol::admin::merge::Cutoff;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, Position};
 use rightlink_protocol::client::feed::Cursor;
@@ -86,7 +87,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
                 }
                 Ok((_, unreadable)) => {
                     saved_in_part.push(group.to_string());
-                    Some(left_out(&unreadable))
+                    Some(left_out(&unreadable, &census.roster.tables().into()))
                 }
                 Err(failure) => Some(failure.and("Do not discard what has not been saved.")),
             };
@@ -138,8 +139,8 @@ fn tables_known_to(status: &MachineStatus, census: &Census) -> Option<Tables> {
     Some(tables)
 }
 
-fn left_out(unreadable: &[Fences]) -> Failure {
-    let ranges: String = unreadable.iter().map(|keys| format!("\n  {}", ScanKey::show_range(keys))).collect();
+fn left_out(unreadable: &[Fences], names: &TableNames) -> Failure {
+    let ranges: String = unreadable.iter().map(|keys| format!("\n  {}", names.show(keys))).collect();
     Exit::Negative.because(format!("these keys have damaged pages, whose writes were left out:{ranges}"))
 }
 
@@ -201,7 +202,7 @@ impl Replica<'_> {
         if is_responsive {
             return Ok((records, unreadable));
         }
-        Err(left_out(&unreadable).and(
+        Err(left_out(&unreadable, &TableNames::default()).and(
             "The disk has stopped answering, so sound pages may have been left out too. Restart the node, and save \
              again into another directory.",
         ))

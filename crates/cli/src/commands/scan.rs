@@ -16,7 +16,7 @@ pub struct Args {
     /// Stop after this many records
     #[arg(long, value_name = "N")]
     limit: Option<u64>,
-    /// Print the same range, greatest key first
+    /// Print the range of --from and --to, greatest key first. It does not go with --depots, --since or --until
     #[arg(long, conflicts_with_all = ["depots", "since", "until"])]
     reverse: bool,
     #[command(flatten)]

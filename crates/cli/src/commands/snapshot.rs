@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
+use rightlink_census::table_names::TableNames;
 use rightlink_client::{Error, FailureKind, Fences, OpenSnapshot, SnapshotId};
-use serde_json::json;
+use rightlink_wire::{DEFAULT_TABLE, RESERVED_START};
+use serde_json::{Value, json};
 
 use crate::failure::{Exit, Result};
 use crate::notation::{InTable, Notation};
@@ -78,7 +80,9 @@ impl Keys {
     async fn enter(self, target: &Target) -> Result<(Fences, Notation)> {
         let notation = self.table.enter(target, self.notation).await?;
         let (from, to) = notation.range(self.from.as_deref(), self.to.as_deref(), self.unit)?;
-        Ok((Fences::new(&from, to.as_deref()), notation))
+        // A snapshot with no end takes in the other tables.
+        let end = (self.table.name() == Some(DEFAULT_TABLE)).then_some(RESERVED_START);
+        Ok((Fences::new(&from, to.as_deref().or(end)), notation))
     }
 }
 
@@ -95,7 +99,8 @@ async fn open(target: &Target, keep: Duration, keys: Keys, json: bool) -> Result
     let (keys, notation) = keys.enter(target).await?;
     let client = target.client().await?;
     let opened = client.open_snapshot(&keys, keep).await.inspect_err(|_| client.leases().end_all())?;
-    output::line(if json { as_json(&opened, notation) } else { opened.snapshot.id.to_string() })?;
+    let range = |keys: &Fences| json!({"from": notation.show_bound(&keys.low), "to": keys.high.key().map(|high| notation.show_bound(high))});
+    output::line(if json { as_json(&opened, range) } else { opened.snapshot.id.to_string() })?;
     let gaps = &opened.snapshot.gaps;
     if gaps.is_empty() {
         return Ok(());
@@ -136,31 +141,32 @@ async fn keep_for(target: &Target, id: SnapshotId, span: Duration, keys: Keys) -
 
 async fn list(target: &Target, json: bool) -> Result {
     let client = target.client().await?;
+    // A role that may not list the tables is shown their numbers.
+    let tables = client.tables().await.unwrap_or_default();
+    let names = TableNames::from_iter(tables.iter().map(|table| (table.id(), table.name().into())));
     match client.snapshots().await {
         Err(error @ Error::Refused { kind: Some(FailureKind::Unavailable), .. }) => {
             let reachable = client.reachable_snapshots().await?;
             if !reachable.is_empty() {
-                print(&reachable, json)?;
+                print(&reachable, &names, json)?;
             }
             Err(Exit::Refused
                 .because(format!("The list is partial: {}. See `rightlink status`.", error.reason())))
         }
-        all => print(&all?, json),
+        all => print(&all?, &names, json),
     }
 }
 
-fn print(all: &[OpenSnapshot], json: bool) -> Result {
-    let notation = Notation::default();
+fn print(all: &[OpenSnapshot], names: &TableNames, json: bool) -> Result {
     if json {
-        return all.iter().try_for_each(|open| output::line(as_json(open, notation)));
+        return all.iter().try_for_each(|open| output::line(as_json(open, |keys| names.to_json(keys))));
     }
     if all.is_empty() {
         note("No snapshot is open.");
         return Ok(());
     }
     let row = |OpenSnapshot { snapshot, time_left }: &OpenSnapshot| {
-        let keys =
-            if snapshot.keys == Fences::all() { "all".into() } else { notation.show_range(&snapshot.keys) };
+        let keys = if snapshot.keys == Fences::all() { "all".into() } else { names.show(&snapshot.keys) };
         [
             snapshot.id.to_string(),
             opened_at(snapshot.opened_at),
@@ -173,8 +179,7 @@ fn print(all: &[OpenSnapshot], json: bool) -> Result {
     output::line(output::table(&Vec::from_iter([header].into_iter().chain(all.iter().map(row)))))
 }
 
-fn as_json(OpenSnapshot { snapshot, time_left }: &OpenSnapshot, notation: Notation) -> String {
-    let range = |keys: &Fences| json!({"from": notation.show_bound(&keys.low), "to": keys.high.key().map(|high| notation.show_bound(high))});
+fn as_json(OpenSnapshot { snapshot, time_left }: &OpenSnapshot, range: impl Fn(&Fences) -> Value) -> String {
     let line = json!({
         "snapshot": snapshot.id.to_string(),
         "revision": snapshot.revision.0,

@@ -325,3 +325,15 @@ fn the_audit_trail_names_the_table_of_a_range_delete_after_it_has_been_dropped()
     let trail = cluster.run("audit").succeeds();
     assert!(trail.contains("17..18 of the table `temps`"), "{trail}");
 }
+
+/// Bug 715.
+#[test]
+fn a_list_of_snapshots_names_their_tables() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create loads --key bytes").succeeds();
+    cluster.run("snapshot --table loads --from 17/ --to 170").succeeds();
+    cluster.run("snapshot --table default").succeeds();
+    let list = cluster.run("snapshot list").succeeds();
+    assert!(list.contains("17/..170 of the table `loads`"), "{list}");
+    assert!(list.contains("all keys of the default table"), "{list}");
+}

@@ -111,6 +111,10 @@ impl State {
             Op::Get { key } | Op::Lookup { key } => Outcome::Value(self.records.get(&key).cloned()),
             Op::Locate { .. } => Outcome::Located { path: Vec::new() },
             Op::Ping => Outcome::Pong,
+            Op::Where(_) => Outcome::Failed(Failure {
+                may_be_cut_off: true,
+                ..Failure::new(FailureKind::Unavailable, Reason::EntriesUnread.saying(words::ENTRIES_UNREAD))
+            }),
             Op::Summary(_) => Outcome::Summary(Box::default()),
             Op::Admin(_) => Outcome::Admin(codec::encode(&AdminReply::Done).into()),
             Op::Scan(scan) => Outcome::Page(self.page(&scan)),

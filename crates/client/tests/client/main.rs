@@ -261,3 +261,12 @@ async fn a_feed_of_many_ranges_asks_for_few_pages_at_once_unless_those_do_not_co
         _ = tokio::time::timeout(BRIEF, feed.next_update()).await;
     }
 }
+
+/// Bug 709: a gateway can ask only its own machine, so it must not take that one's refusal for a gap.
+#[tokio::test]
+async fn a_page_of_a_lookup_passes_on_the_refusal_of_a_machine_that_may_be_cut_off() {
+    let (_machine, client) = start(0, 10).await;
+    let request = rightlink_wire::Where { parcel: "1Z9".into(), ..Default::default() };
+    let refusal = client.where_page_at_once(&request, Default::default()).await.unwrap_err();
+    assert!(refusal.may_be_cut_off(), "{refusal}");
+}

@@ -28,6 +28,7 @@ pub use self::loaded::{LoadedDepot, LoadedDepots, MOST_LOADED_BYTES, MOST_LOADED
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{
     ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
+    has_stray_entries,
 };
 pub use self::purge::{Purge, PurgeProgress};
 pub use self::receipts::ReceiptAlarms;
@@ -293,54 +294,78 @@ pub struct RevisionCounter {
     pub clocks: [TimeOfDay; 2],
 }
 
+/// What an operator's request may do. [`Act::of`](crate::audit::Act::of) says which are audited.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effect {
+    Reads,
+    /// It is as good late as early, or is for a machine that is in no cluster. A fork's steps are ordered by their eras.
+    Timeless,
+    /// It must not take effect once its sender has given up, or after a later one.
+    Command,
+}
+
 impl AdminRequest {
-    pub fn only_reads(&self) -> bool {
-        use AdminRequest::{Copies, Drafts, Extents, Nodes, Revocations, Roster, Status};
-        matches!(
-            self,
-            Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
-        ) || matches!(
-            self,
-            AdminRequest::Recover(RecoveryRequest::Live(
-                _,
-                GroupRequest::List(Listing::Extents(..) | Listing::Roster)
-            )) | AdminRequest::AwaitQuorum(_)
-                | AdminRequest::Shards
-                | AdminRequest::Tables(_)
-                | AdminRequest::RosterFor(_)
-                | AdminRequest::RevokedAtFounding
-                | AdminRequest::Summary { .. }
-                | AdminRequest::RunDigests { .. }
-                | AdminRequest::Audit { .. }
-                | AdminRequest::Upgrade(UpgradeRequest::Status)
-                | AdminRequest::Naming(NamingRequest::ListUnnamed)
-        )
+    /// No arm is a wildcard, so that whoever adds a request has to decide.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn effect(&self) -> Effect {
+        use AdminRequest::*;
+        match self {
+            Roster
+            | Status
+            | Drafts
+            | Nodes { .. }
+            | Copies { .. }
+            | Extents { .. }
+            | Revocations { .. }
+            | Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..) | Listing::Roster)))
+            | AwaitQuorum(_)
+            | Shards
+            | Tables(_)
+            | RosterFor(_)
+            | RevokedAtFounding
+            | Summary { .. }
+            | RunDigests { .. }
+            | Audit { .. }
+            | Upgrade(UpgradeRequest::Status)
+            | Naming(NamingRequest::ListUnnamed) => Effect::Reads,
+            Found(_)
+            | Draft(_)
+            | Seeds
+            | Callers
+            | Join(_)
+            | Scatter(_)
+            | PlaceEdges(_)
+            | NoteBackup(_)
+            | PlaceHold { .. }
+            | Announce { .. }
+            | Purge(_)
+            | Unindex(_)
+            | RaiseRevisions { .. }
+            | RaiseRevisionBase { .. }
+            | Recover(RecoveryRequest::Fork(_)) => Effect::Timeless,
+            Set(_)
+            | Hold(..)
+            | Vouch
+            | VouchForRoster
+            | Recover(_)
+            | Drain(_)
+            | DrainOnto { .. }
+            | CancelDrain(_)
+            | Forget(_)
+            | Move(_)
+            | EmptyLeaving { .. }
+            | Upgrade(UpgradeRequest::Seal(_) | UpgradeRequest::Activate(_))
+            | Naming(NamingRequest::ReportUnnamed(_)) => Effect::Command,
+        }
     }
 
-    /// Whether it is a change that must not take effect once its sender has given up, or after a later one. The others
-    /// change nothing, are as good late as early, or are for a machine that is in no cluster. A fork's steps are ordered by
-    /// their eras.
+    pub fn only_reads(&self) -> bool {
+        self.effect() == Effect::Reads
+    }
+
+    /// Whether it is a change that must not take effect once its sender has given up, or after a later one.
     pub fn is_command(&self) -> bool {
-        use AdminRequest::{Announce, Callers, Draft, Found, Join, NoteBackup, Scatter, Seeds};
-        !self.only_reads()
-            && !self.is_for_fork()
-            && !matches!(
-                self,
-                Found(_)
-                    | Draft(_)
-                    | Seeds
-                    | Callers
-                    | Join(_)
-                    | Scatter(_)
-                    | AdminRequest::PlaceEdges(_)
-                    | NoteBackup(_)
-                    | AdminRequest::PlaceHold { .. }
-                    | Announce { .. }
-                    | AdminRequest::Purge(_)
-                    | AdminRequest::Unindex(_)
-                    | AdminRequest::RaiseRevisions { .. }
-                    | AdminRequest::RaiseRevisionBase { .. }
-            )
+        self.effect() == Effect::Command
     }
 
     /// Says whether `fork` makes this request before the machines are all in one cluster.

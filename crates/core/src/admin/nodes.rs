@@ -33,7 +33,16 @@ extension! {
     pub struct NodeReportExt for NodeReport {
         /// The leaves of a segment beyond its first. It is an estimate unless the segment could be read.
         1 => pub further_leaves: u64,
+        /// See [`has_stray_entries`]. It is reported from format 11 on, which removes those that format 10 has made.
+        2 => pub has_stray_entries: bool,
     }
+}
+
+/// Whether an entry of the parcel index among these records points outside the default table.
+pub fn has_stray_entries(records: &Records) -> bool {
+    // An entry ends with the time and the depot, and a reserved key begins with eight bytes of 0xff.
+    let is_stray = |position: &[u8; 12]| position[..4] == [0xff; 4] && position[8..] == [0xff; 4];
+    records.within(&rightlink_wire::index_keys()).any(|entry| entry.key.last_chunk().is_some_and(is_stray))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,13 +2,14 @@
 
 use rightlink_tree::{Fences, GroupId, Key, LeafLimits, Level, MAX_KEY_BYTES};
 
-use crate::admin::{AdminReply, ContentsReport, NodeReport, NodeReportExt};
+use crate::admin::{AdminReply, ContentsReport, NodeReport, NodeReportExt, has_stray_entries};
 use crate::base::codec;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
 use crate::replica::Core;
+use crate::roster::Roster;
 use crate::state::{Body, Leaf, Node};
-use crate::{ClientId, Index, Limits};
+use crate::{ClientId, Format, Index, Limits};
 
 /// Bound the pause that one page of a `check` causes.
 pub(super) const NODES_A_PAGE: usize = 1024;
@@ -47,8 +48,8 @@ impl Inspections {
         }
         if let Some(&place) = read.first() {
             let Inspection { asker: (client, id), group, applied, nodes, next } = self.0.remove(place);
-            let nodes =
-                nodes.iter().map(|node| report(node, group, env.roster.settings.leaf_limits())).collect();
+            let (limits, format) = (env.roster.settings.leaf_limits(), env.format());
+            let nodes = nodes.iter().map(|node| report(node, group, limits, format)).collect();
             env.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());
         }
     }
@@ -87,12 +88,16 @@ pub(super) fn is_read(node: &mut Node, pages: &mut Pages) -> bool {
     !matches!(leaf.fetch(pages), Err(Unread::Reading(_)))
 }
 
-pub fn inspect(core: &Core, limits: LeafLimits) -> (GroupId, Index, Vec<NodeReport>) {
+pub fn inspect(core: &Core, roster: &Roster) -> (GroupId, Index, Vec<NodeReport>) {
+    // Until it has the roster's build, a group may have the entries that format 10 made.
+    let is_current = core.state.ledger.ext.indexed.build == roster.parcel_index();
+    let (limits, format) =
+        (roster.settings.leaf_limits(), if is_current { roster.format() } else { Format::V10 });
     let group = core.state.group();
     (
         group,
         core.consensus.applied().index,
-        core.state.nodes.iter().map(|node| report(node, group, limits)).collect(),
+        core.state.nodes.iter().map(|node| report(node, group, limits, format)).collect(),
     )
 }
 
@@ -105,10 +110,14 @@ fn report_bytes(node: &Node) -> usize {
     SMALL_FIELDS + codec::encoded_len(&node.header) + contents
 }
 
-pub(super) fn report(node: &Node, group: GroupId, limits: LeafLimits) -> NodeReport {
+pub(super) fn report(node: &Node, group: GroupId, limits: LeafLimits, format: Format) -> NodeReport {
+    let image = node.leaf().and_then(Leaf::image).filter(|_| format >= Format::V11);
     let size = node.leaf().map(Leaf::size).unwrap_or_default();
     NodeReport {
-        ext: NodeReportExt { further_leaves: node.further_leaves(size, limits) as u64 },
+        ext: NodeReportExt {
+            further_leaves: node.further_leaves(size, limits) as u64,
+            has_stray_entries: image.is_some_and(|image| has_stray_entries(image)),
+        },
         fact: node.header.fact(group),
         right: node.header.right,
         is_root: node.header.is_root,

@@ -218,7 +218,8 @@ impl Machine {
                 }
             }
             Message::AskLeader { ticket, ask } => {
-                self.search(crate::routing::Owner::Peer(from, ticket), ask, Deadline::NONE)
+                let (ask, seen) = ask.unpack();
+                self.search_presenting(crate::routing::Owner::Peer(from, ticket), ask, seen, Deadline::NONE)
             }
             Message::Answer { ticket, answer } => {
                 self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));

@@ -720,7 +720,9 @@ impl Machine {
     /// is reported as unreadable.
     pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {
         let cores = self.replicas.iter().map(|replica| replica.core());
-        let limits = self.env.roster.settings.leaf_limits();
-        cores.filter(|core| core.state.is_whole()).map(|core| inspection::inspect(core, limits)).collect()
+        cores
+            .filter(|core| core.state.is_whole())
+            .map(|core| inspection::inspect(core, &self.env.roster))
+            .collect()
     }
 }

@@ -268,11 +268,14 @@ impl Machine {
                         &mut self.env,
                     );
                 }
-                Owner::Peer(machine, ticket) => self.env.answer_search(
-                    machine,
-                    ticket,
-                    Answer::Done { outcome: finished.outcome, found: None },
-                ),
+                Owner::Peer(machine, ticket) => {
+                    let found = finished.found.map(|(found, _)| found);
+                    self.env.answer_search(
+                        machine,
+                        ticket,
+                        Answer::served(finished.outcome, found, finished.receipt),
+                    )
+                }
                 Owner::InternalQuery(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
                         let served = finished.found.as_ref().map(|(found, _)| &found.extent);

@@ -18,7 +18,7 @@ use crate::env::{Env, Network};
 use crate::persist::Pages;
 use crate::state::{Leaf, Node};
 use crate::storage::{Digest, DigestId, DiskRequest};
-use crate::{ClientId, Index, Time};
+use crate::{ClientId, Format, Index, Time};
 
 /// How many batches a machine has under way, for all callers together. Each takes one of the disk's threads.
 const MAX_BATCHES: usize = 4;
@@ -100,7 +100,8 @@ impl Summaries {
         let is_ready = |job: &Job| job.batches.front().map_or(!job.wants_batch(env.now), Batch::is_read);
         let Some(place) = self.jobs.iter().position(is_ready) else { return false };
         let job = &mut self.jobs[place];
-        let unsummarised = job.summarise_batch(env.limits.frame_bytes, env.roster.settings.leaf_limits());
+        let unsummarised =
+            job.summarise_batch(env.limits.frame_bytes, env.roster.settings.leaf_limits(), env.format());
         if unsummarised.is_some() || (job.batches.is_empty() && !job.wants_batch(env.now)) {
             let Job { asker: (client, id), rest, begun, summariser, .. } =
                 self.jobs.remove(place).expect("it was found");
@@ -164,13 +165,14 @@ impl Job {
     }
 
     /// Summarises the first batch. If the summary reaches `most_bytes`, returns the low key of the node that it left out.
-    fn summarise_batch(&mut self, most_bytes: usize, limits: LeafLimits) -> Option<Key> {
+    fn summarise_batch(&mut self, most_bytes: usize, limits: LeafLimits, format: Format) -> Option<Key> {
         for (node, digested) in self.batches.pop_front()?.nodes {
             if self.summariser.bytes() >= most_bytes {
                 return Some(node.header.fences.low);
             }
-            let mut report = report(&node, self.group, limits);
-            if let Some(Digest { contents, size }) = digested {
+            let mut report = report(&node, self.group, limits, format);
+            if let Some(Digest { contents, size, has_stray_entries }) = digested {
+                report.ext.has_stray_entries = has_stray_entries && format >= Format::V11;
                 (report.contents, report.ext.further_leaves) =
                     (contents, node.further_leaves(size, limits) as u64);
             }

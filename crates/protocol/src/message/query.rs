@@ -343,9 +343,9 @@ impl Ask {
         }
     }
 
-    /// Whether another machine may ask it on this one's behalf. It must be harmless to repeat, and need no receipt and no deadline.
+    /// Whether another machine may ask it on this one's behalf. It must be harmless to repeat, and need no deadline.
     pub fn may_go_round(&self) -> bool {
-        matches!(self, Ask::Pin(_))
+        matches!(self, Ask::Pin(_) | Ask::Index(_) | Ask::Roster(Change::DropLogged(..)))
     }
 
     /// What a recovery wants read, if this is such a request.

@@ -81,7 +81,14 @@ impl Tenants {
                 world.allow_expiry(&key, world.now() + RETENTION);
             }
             let write = Write::Put { key: key.clone(), value: handle.mark.clone() };
-            self.call(handle, Op::Write { id: None, write }, Duration::from_millis(250), world)?;
+            let catalogue = world.roster().tables();
+            let is_superseded = catalogue.has_dropped(handle.id) && catalogue.named(handle.name).is_some();
+            let ended =
+                self.call(handle, Op::Write { id: None, write }, Duration::from_millis(250), world)?;
+            if is_superseded && ended.result.is_ok() {
+                return Err(Broken::History
+                    .by(format!("{:?} took a put after its name had been used again", handle.id)));
+            }
             keys.push(key);
         }
         Ok(keys)

@@ -5,7 +5,7 @@ use rightlink_tree::{Fences, Key, Record, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{Access, Condition, Cost, Declaration, Keys, Server, Write};
-use crate::{partition_of, split_table};
+use crate::{KeyKind, partition_of, split_table};
 
 /// What an [`Atomic`] write does to one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,7 +207,10 @@ impl Atomic {
         check_sizes(self.steps().map(|step| (step.key, step.change().and_then(|change| change.value))))?;
         let partition = partition_of(&self.first_key)
             .ok_or("an atomic write needs a table that was created with --atomic")?;
-        let show = |key| format!("`{}`", split_table(key).1.escape_ascii());
+        let show = |key| match KeyKind::of(key).timed() {
+            Some((series, micros, id)) => format!("`{series}/{micros}/{}`", id.escape_ascii()),
+            None => format!("`{}`", split_table(key).1.escape_ascii()),
+        };
         let mut previous = None;
         for Step { key, action, condition } in self.steps() {
             let problem = match (action, condition) {

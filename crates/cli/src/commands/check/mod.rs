@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_check::Overview;
+use rightlink_client::ScanRange;
 
 use self::reader::{PAUSE, Reader};
 use self::summaries::Walk;
@@ -47,7 +48,10 @@ pub fn run(target: &Target, args: Args) -> Result {
             let verdict = check(&fleet, began, args.settle).await?;
             let may_converge = verdict.is_ok() && !verdict.report.is_converged();
             if !may_converge || began.elapsed() >= CONVERGENCE.min(args.settle) {
-                return Ok(verdict);
+                return Ok(Verdict {
+                    has_dropped_records: has_dropped_records(&verdict, target).await,
+                    ..verdict
+                });
             }
             tokio::time::sleep(PAUSE).await;
         }
@@ -60,6 +64,21 @@ pub fn run(target: &Target, args: Args) -> Result {
         output::line(verdict.to_text())?
     }
     if verdict.is_ok() { Ok(()) } else { Err(Exit::Negative.because("the check failed.")) }
+}
+
+/// Whether a table that has been dropped is found to have a record left. A range that cannot be read is reported anyway.
+async fn has_dropped_records(verdict: &Verdict, target: &Target) -> bool {
+    for keys in verdict.tables.dropped_keys().iter().filter(|_| verdict.is_ok()) {
+        let Ok(client) = target.client().await else { break };
+        let (from, to) = (keys.low.clone().into(), keys.high.key().cloned().map(Into::into));
+        let mut pages = client.with_all_tables().scan(ScanRange { from, to, reverse: false, limit: Some(1) });
+        while let Ok(Some(rows)) = pages.next_page().await {
+            if !rows.is_empty() {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 async fn check(fleet: &Fleet, began: Instant, settle: Duration) -> Result<Verdict> {
@@ -85,6 +104,8 @@ async fn read_and_judge(reader: &Reader<'_>, settle: Duration) -> Verdict {
         report,
         fanout: roster.settings.fanout,
         stray_replicas: roll.census.stray_replicas(),
+        tables: roster.tables().clone(),
+        has_dropped_records: false,
         unreachable,
         unread,
         behind,

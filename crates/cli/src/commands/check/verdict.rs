@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanCount;
+use rightlink_census::table_names::TableNames;
 use rightlink_check::{Finding, Report};
-use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
+use rightlink_protocol::roster::Catalogue;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 use serde_json::{Value, json};
@@ -16,6 +17,9 @@ pub struct Verdict {
     pub report: Report,
     pub fanout: u32,
     pub stray_replicas: usize,
+    pub tables: Catalogue,
+    /// That is no fault just after a drop, since a large table takes minutes to go.
+    pub has_dropped_records: bool,
     /// Groups without a leader that could be read. What their other replicas hold may be out of date.
     pub unreachable: BTreeSet<GroupId>,
     /// The members that gave no replica, or only part of it.
@@ -59,6 +63,7 @@ impl Verdict {
             "replicas_behind": self.behind.len(),
             "damaged_leaves": report.damaged.values().sum::<u64>(),
             "stray_replicas": self.stray_replicas,
+            "dropped_records_left": self.has_dropped_records,
             "unreachable_groups": self.unreachable,
             "problems": self.problems(),
             "unverified": self.unverified(),
@@ -87,6 +92,12 @@ impl Verdict {
             ("replicas left over", self.stray_replicas.to_string()),
         ];
         let mut verdict: Vec<_> = self.problems().iter().map(|problem| format!("! {problem}")).collect();
+        if self.has_dropped_records {
+            verdict.push(
+                "? A table that has been dropped still has records. They are being removed, so check again."
+                    .into(),
+            );
+        }
         match (self.is_ok(), self.unverified()) {
             (true, None) => verdict.push("The tree is sound.".into()),
             (true, Some(gap)) => {
@@ -131,7 +142,7 @@ impl Verdict {
     fn problems(&self) -> Vec<String> {
         let report = &self.report;
         let describe = |grade: &str, finding: &Finding| {
-            let (level, range) = (finding.level.0, ScanKey::show_range(&finding.fences));
+            let (level, range) = (finding.level.0, TableNames::from(&self.tables).show(&finding.fences));
             format!("{grade} on level {level} at {range}: {}.", finding.detail)
         };
         let mut problems: Vec<_> = report.violations.iter().map(|f| describe("Violation", f)).collect();

@@ -4,9 +4,9 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use indicatif::HumanCount;
-use rightlink_client::ScanKey;
 
 use super::compare::Conflicts;
+use super::tables::Placement;
 use crate::archive::Origin;
 use crate::bulk::{self, Fate};
 use crate::failure::{Exit, Result};
@@ -53,17 +53,21 @@ impl Tally {
         summary
     }
 
-    /// Says what was left out. It fails if the operator may not have meant that, so that no script takes the restore for whole.
-    pub fn conclude(self) -> Result {
+    /// Says where the cluster has kept values that differ from the backup's.
+    pub fn warn_of_conflicts(&self, placement: &Placement) {
         if let Some((first, last)) = &self.conflicts.span {
             note(format!(
                 "Warning: at {}, from {} to {}, the cluster's value differs from the backup's, and was kept. To go back to the \
                  backup's, see \"Restoring\" in docs/operations.md.",
                 count(self.conflicts.count, "key"),
-                ScanKey::show_key(first),
-                ScanKey::show_key(last)
+                placement.show(first),
+                placement.show(last)
             ));
         }
+    }
+
+    /// Says what was left out. It fails if the operator may not have meant that, so that no script takes the restore for whole.
+    pub fn conclude(self) -> Result {
         if self.deleted > 0 {
             note(format!(
                 "The cluster goes on without {} of the backup, in ranges that a recovery put at risk, as after a later delete. \

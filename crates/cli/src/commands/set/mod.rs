@@ -12,7 +12,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
 use rightlink_protocol::roster::{Roster, TableChange, is_roster_group};
 use rightlink_protocol::{Format, MachineId, Retention};
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, node_address};
+use rightlink_wire::{Address, TableId, node_address};
 
 use crate::failure::{Exit, Result};
 use crate::output::{list, note};
@@ -73,9 +73,9 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     let fleet = target.fleet()?;
     let census = Census::take(&fleet).await?;
     if let Setting::Table(name, _) = &setting
-        && census.roster.pending_drop_of(name).is_some()
+        && let Some((id, _)) = census.roster.pending_drops().find(|(_, pending)| pending.name == *name)
     {
-        await_drop(&fleet, name, target.timeout).await.map_err(|problem| {
+        await_drop(&fleet, id, target.timeout).await.map_err(|problem| {
             Exit::Refused.because(format!(
                 "an earlier table `{name}` is still being dropped: {problem} Nothing was changed."
             ))
@@ -104,9 +104,9 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
             tokio::time::sleep(Retention::LEASE + Retention::LEASE / 4).await;
         }
     }
-    if let Setting::Table(name, TableChange::Drop(_)) = &setting {
+    if let Setting::Table(name, TableChange::Drop(id)) = &setting {
         let confirmed = match census.roster.format() >= Format::V11 {
-            true => await_drop(&fleet, name, target.timeout).await,
+            true => await_drop(&fleet, *id, target.timeout).await,
             false => require_majorities(&census, &unaware),
         };
         confirmed.map_err(|problem| {
@@ -118,18 +118,20 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     Ok(census)
 }
 
-/// Waits until every group has logged the drop of the table of this name, or says which have not.
-async fn await_drop(fleet: &Fleet, name: &str, timeout: Duration) -> std::result::Result<(), String> {
+/// Waits until every group has logged the drop of the table, or says which have not.
+async fn await_drop(fleet: &Fleet, id: TableId, timeout: Duration) -> std::result::Result<(), String> {
     let deadline = Instant::now() + timeout;
     loop {
         let problem = match fleet.newest_roster().await {
-            Ok(roster) => match roster.pending_drop_of(name) {
-                Some(pending) => {
-                    describe_unconfirmed(&Vec::from_iter(pending.awaited.iter().copied()), &roster)
+            Ok(roster) if roster.tables().has_dropped(id) => {
+                match roster.pending_drops().find(|(it, _)| *it == id) {
+                    Some((_, pending)) => {
+                        describe_unconfirmed(&Vec::from_iter(pending.awaited.iter().copied()), &roster)
+                    }
+                    None => return Ok(()),
                 }
-                None => return Ok(()),
-            },
-            Err(_) => "no machine says whether the groups have confirmed that.".into(),
+            }
+            _ => "no machine says whether the groups have confirmed that.".into(),
         };
         if Instant::now() > deadline {
             return Err(problem);

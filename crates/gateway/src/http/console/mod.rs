@@ -62,7 +62,7 @@ async fn path(
 ) -> Result<Json<Value>, Problem> {
     let key = ScanKey::parse_bound(&sought.key)?;
     visitor.record(caller.admit(&mut Op::Locate { key: key.clone() }))?;
-    Ok(Json(rightlink_census::path::to_json(&visitor.client().locate(key).await?)))
+    Ok(Json(rightlink_census::path::to_json(&visitor.client().locate(key).await?, ScanKey::show)))
 }
 
 #[derive(Deserialize)]

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_census::table_names::TableNames;
 use rightlink_census::{Census, Group, Presence, diagnosis, total};
-use rightlink_client::ScanKey;
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::traffic::{AGE_BOUNDS_SECONDS, Kind, Place};
 use rightlink_protocol::{MachineId, TimeOfDay};
@@ -24,8 +24,12 @@ pub fn of(census: &Census, rates: Option<&Rates>, period: Duration) -> Value {
     let stopped: Vec<_> =
         groups.iter().filter(|group| !is_roster_group(group.id) && group.is_unavailable()).collect();
     let stranded = stopped.iter().filter_map(|group| Some((group.id, &group.freshest()?.repair)));
+    let names = &TableNames::from(census.roster.tables());
     let refused = stranded.clone().flat_map(|(group, known)| {
-        known.stranded.iter().map(move |range| json!({ "group": group, "keys": ScanKey::show_range(range), "ends": ends(range, now) }))
+        known
+            .stranded
+            .iter()
+            .map(move |range| json!({ "group": group, "keys": names.show(range), "ends": ends(range, now) }))
     });
     json!({
         "cluster": census.roster.cluster.to_string(),

@@ -43,6 +43,7 @@ pub fn leaves_after(
 }
 
 /// Returns the nodes that decide what `command` does to other leaves, to the write ids, or to the handoffs.
+#[deny(clippy::wildcard_enum_match_arm)]
 fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) -> Vec<&'a Node> {
     match command {
         Command::Logged(write) => match write.effect.target() {
@@ -61,6 +62,40 @@ fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) 
             let points = [Point::below(Some(low)), Point::At(low)];
             points.into_iter().filter_map(|point| nodes.covering(*level, point)).collect()
         }
-        _ => Vec::new(),
+        Command::Write { .. }
+        | Command::Clear { .. }
+        | Command::ForgetSessions { .. }
+        | Command::Split(..)
+        | Command::Cut(..)
+        | Command::Expire(..)
+        | Command::Post(..)
+        | Command::Relink(..)
+        | Command::Told(..)
+        | Command::TakeOver { .. }
+        | Command::Arrived { .. }
+        | Command::Roster(..)
+        | Command::Seal(..)
+        | Command::ForgetGroup { .. }
+        | Command::Fence(..)
+        | Command::Adopt(..)
+        | Command::Resume(..)
+        | Command::EmptyLeaving(..)
+        | Command::Revert(..)
+        | Command::Probe
+        | Command::PutIfAbsent { .. }
+        | Command::ClearInPlace(..)
+        | Command::Activate(..)
+        | Command::Revoked(..)
+        | Command::AdvanceRevisions(..)
+        | Command::Index(..)
+        | Command::Conditional(..)
+        | Command::RaiseDate(..)
+        | Command::Forget(..)
+        | Command::Proxied(..)
+        | Command::NoteMembers(..)
+        | Command::Pin(..)
+        | Command::Purge(..)
+        | Command::CatchUp(..)
+        | Command::NoteDropped(..) => Vec::new(),
     }
 }

@@ -31,6 +31,7 @@ impl Unapplied {
     }
 
     /// Notes the commands that have been proposed since the last call.
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn catch_up(&mut self, proposals: &Proposals) {
         for (at, command) in proposals.pending_commands_from(self.noted_until) {
             match command {
@@ -41,7 +42,42 @@ impl Unapplied {
                 }
                 Command::Revert(reversion) => self.taken.mark(reversion.keys, at),
                 Command::Mend(mending) => self.note_changes(mending.changes.iter(), at),
-                _ => {}
+                // These change no record of the keys that the group serves, or are read as logged writes.
+                Command::Write { .. }
+                | Command::Clear { .. }
+                | Command::ForgetSessions { .. }
+                | Command::Split(..)
+                | Command::Cut(..)
+                | Command::Merge(..)
+                | Command::Post(..)
+                | Command::Relink(..)
+                | Command::Told(..)
+                | Command::LetGo(..)
+                | Command::TakeOver { .. }
+                | Command::Arrived { .. }
+                | Command::Roster(..)
+                | Command::Seal(..)
+                | Command::ForgetGroup { .. }
+                | Command::Fence(..)
+                | Command::Adopt(..)
+                | Command::Resume(..)
+                | Command::EmptyLeaving(..)
+                | Command::Probe
+                | Command::PutIfAbsent { .. }
+                | Command::ClearInPlace(..)
+                | Command::Activate(..)
+                | Command::Revoked(..)
+                | Command::AdvanceRevisions(..)
+                | Command::SealSegment(..)
+                | Command::Index(..)
+                | Command::Conditional(..)
+                | Command::RaiseDate(..)
+                | Command::Forget(..)
+                | Command::Proxied(..)
+                | Command::NoteMembers(..)
+                | Command::Pin(..)
+                | Command::CatchUp(..)
+                | Command::NoteDropped(..) => {}
             }
         }
         self.noted_until = proposals.accepted_until();

@@ -260,6 +260,11 @@ impl World {
             Err(Error::Unknown(_)) => Ending::Unknown,
             Err(Error::Refused(_) | Error::Invalid(_)) => Ending::Refused,
         };
+        if let Some(key) =
+            result.as_ref().ok().and_then(|outcome| self.key_outside_scope(&op, &scope, outcome))
+        {
+            panic!("{op:?} for {scope:?} was answered with the key {key:?}");
+        }
         let timing =
             Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
         self.clients.history.allow_slow_clocks(self.setup.clock_error);
@@ -279,6 +284,24 @@ impl World {
             ticket,
             Ended { op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
         );
+    }
+
+    /// Returns the key of a record in the answer that is not of the caller's table. In format 9 there were no tables.
+    fn key_outside_scope<'a>(&self, op: &Op, scope: &Scope, outcome: &'a Outcome) -> Option<&'a [u8]> {
+        let table = op.declaration().keys.first().and_then(TableId::of);
+        let is_foreign = |key: &&[u8]| match scope {
+            Scope::Default => key.starts_with(RESERVED_START) && self.setup.format >= Format::V10,
+            Scope::Table(_) => TableId::of(key) != table,
+            Scope::Tree => false,
+        };
+        match outcome {
+            Outcome::Page(page) => page.rows.iter().map(|(key, _)| key).find(is_foreign),
+            Outcome::Changes(page) => page.records.iter().map(|record| record.key).find(is_foreign),
+            Outcome::Whereabouts(page) => {
+                page.scans.iter().map(|(key, _)| key).find(|key| key.starts_with(RESERVED_START))
+            }
+            _ => None,
+        }
     }
 
     /// Whether a group that the upgrade has yet to reach has led a reverse scan a step through the parcel index. Such a page
