@@ -49,6 +49,8 @@ The revision is a multiple of 2^20, so that openings at the same time mostly agr
 
 The simulator catches 15 planted bugs of snapshots, from a cold write that keeps nothing to an opening that hears only one group.
 
+[Repeats, owners and gaps](snapshot-requests.md) were redesigned later.
+
 ## What it costs
 
 The figures are from `tools/measure/snapshots`, with the release profile, on one quiet computer of 32 cores unless they say otherwise.

@@ -1,6 +1,6 @@
 # Bug 630: a released snapshot is still listed
 
-Status: open. No release has it.
+Status: fixed, as [bug 760](760-released-snapshot-stays-open.md).
 
 **Found by** a test of the Python client, once, in which a second release said that the snapshot had been open.
 
@@ -12,5 +12,6 @@ until that lapses. `snapshot list`, and a release by the id alone, ask every gro
 **What failed.** We first left such pins out of the list too. Seed 50 of the snapshots then ended with an empty tree that had not merged. The simulator
 releases what is listed, so we take it that a hidden pin was left to keep its history.
 
-**What is left.** The release should reach the old pin. Asking every group would cost a log entry in each of hundreds, unless one without the pin need log nothing.
-A group could instead drop a pin when a handoff takes the last of its keys.
+**Fix.** A leader drops a pin whose keys have all left, and a list names only pins whose keys a group serves.
+
+**Test.** `tests/known-issues/fixed/630-released-snapshot-is-listed.py`.

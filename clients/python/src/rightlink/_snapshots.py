@@ -41,7 +41,10 @@ async def open_snapshot(client: Handle, start: bytes = b"", end: bytes | None = 
 
 
 async def keep_snapshot(client: Handle, snapshot: Snapshot | str, keep: float | timedelta) -> bool:
-    """Keeps the snapshot for so many seconds from now on. Returns False if it is no longer open."""
+    """Keeps the snapshot for so many seconds from now on. Returns False if it is no longer open.
+
+    That holds for all of the snapshot, whichever table this client is for. `Refused` names keys for which it does not, so call it again.
+    """
     name, keys = (snapshot.id, snapshot.keys) if isinstance(snapshot, Snapshot) else (snapshot, (b"", None))
     return await client._finish(client._core.keep_snapshot(name, keys, seconds_of(keep)))
 
@@ -52,7 +55,7 @@ async def release_snapshot(client: Handle, snapshot: Snapshot | str) -> bool:
 
 
 def at(client: H, snapshot: Snapshot | str) -> H:
-    """Returns a view of this client whose lookups, scans, counts and exports read at the snapshot, and which does not write.
+    """Returns a view of this client whose lookups, scans, counts and exports read at the snapshot, and which refuses writes and feeds.
 
     They give the same answers every time, or raise `SnapshotTooOld` or `SnapshotGap`. The view need not be closed.
     """

@@ -100,7 +100,13 @@ async fn open(target: &Target, keep: Duration, keys: Keys, json: bool) -> Result
     let client = target.client().await?;
     let opened = client.open_snapshot(&keys, keep).await.inspect_err(|_| client.leases().end_all())?;
     let range = |keys: &Fences| json!({"from": notation.show_bound(&keys.low), "to": keys.high.key().map(|high| notation.show_bound(high))});
-    output::line(if json { as_json(&opened, range) } else { opened.snapshot.id.to_string() })?;
+    if let Err(failure) =
+        output::line(if json { as_json(&opened, range) } else { opened.snapshot.id.to_string() })
+    {
+        // Nobody has been told its id.
+        _ = client.release_snapshot(opened.snapshot.id, &keys).await;
+        return Err(failure);
+    }
     let gaps = &opened.snapshot.gaps;
     if gaps.is_empty() {
         return Ok(());

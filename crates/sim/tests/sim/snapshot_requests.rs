@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move, Purge, PurgeProgress};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Party, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level};
@@ -317,17 +317,17 @@ fn one_cut_link_makes_no_gap() -> Result {
 }
 
 #[test]
-fn a_leader_that_stutters_and_then_freezes_makes_no_gap() -> Result {
+fn a_group_that_is_silent_for_as_long_as_a_slow_election_makes_no_gap() -> Result {
     let mut stage = Stage::new(1)?;
-    let leader = stage.world.leader_of(stage.far).unwrap();
-    for _ in 0..6 {
-        stage.world.inject(Fault::Pause(leader))?;
-        stage.world.run_for(SECOND * 3 / 10)?;
-        stage.world.inject(Fault::Resume(leader))?;
-        stage.world.run_for(SECOND / 10)?;
-    }
-    stage.world.inject(Fault::Pause(stage.world.leader_of(stage.far).unwrap()))?;
-    assert_eq!(stage.open(&Fences::all(), HOUR, 0)?.gaps, []);
+    let members = stage.members(stage.far);
+    members.iter().try_for_each(|&id| stage.world.inject(Fault::Disk(id, DiskHealth::Hung)))?;
+    let client = stage.world.add_client(ClientKind::Simple(stage.members(FIRST_GROUP)[0]));
+    let opening = Op::Snapshots(Box::new(Snapshots::of(&Fences::all(), SnapshotWish::Open(HOUR))));
+    let ticket = stage.world.submit(client, opening, 10 * SECOND);
+    stage.world.run_for(SECOND * 3 / 2)?;
+    stage.world.heal();
+    let Ok(Outcome::Snapshots(opened)) = stage.world.wait(ticket)?.result else { panic!("it does not open") };
+    assert_eq!(opened[0].snapshot.gaps, []);
     Ok(())
 }
 
@@ -335,23 +335,32 @@ fn a_leader_that_stutters_and_then_freezes_makes_no_gap() -> Result {
 fn keys_that_move_between_live_groups_are_no_gap_beside_a_dead_one() -> Result {
     let mut stage = Stage::new(1)?;
     let dead = stage.members(stage.far)[..2].to_vec();
-    let is_whole = |group: &GroupId| {
-        *group > FIRST_GROUP && stage.members(*group).iter().filter(|id| dead.contains(id)).count() < 2
-    };
-    let other = stage.world.roster().groups.keys().copied().find(is_whole).expect("another group lives");
     stage.crash_far_group()?;
     stage.world.run_for(3 * SECOND)?;
-    let [giver, receiver] =
-        [FIRST_GROUP, other].map(|group| Party::Machine(stage.world.leader_of(group).unwrap()));
-    stage.world.inject(Fault::Distance(giver, receiver, SECOND / 25))?;
-    stage.world.inject(Fault::Distance(receiver, giver, SECOND / 25))?;
+    let is_led_apart = |group: &GroupId| {
+        let leader = stage.world.leader_of(*group).filter(|_| *group > FIRST_GROUP);
+        let missing = stage.members(*group).iter().filter(|id| dead.contains(id)).count();
+        missing < 2 && leader.is_some() && leader != stage.world.leader_of(FIRST_GROUP)
+    };
+    let other = stage.world.roster().groups.keys().copied().find(is_led_apart).expect("another group lives");
+    let [giver, receiver] = [FIRST_GROUP, other].map(|group| stage.world.leader_of(group).unwrap());
+    let is_apart = |id: &MachineId| !dead.contains(id) && ![giver, receiver].contains(id);
+    let opener = stage.world.machines().into_iter().find(is_apart).expect("there are seven");
+    stage.client = stage.world.add_client(ClientKind::Simple(opener));
+    let moved =
+        |stage: &Stage| stage.world.coverage().reached.get(&Moment::TakenOver).copied().unwrap_or_default();
+    let before = moved(&stage);
+    // A handoff then takes longer than several passes.
+    stage.world.inject(Fault::Distance(Party::Machine(giver), Party::Machine(receiver), SECOND / 3))?;
     for turn in 0..20 {
-        stage.begin_move(0, [other, FIRST_GROUP][turn % 2]);
-        stage.world.run_for(Duration::from_millis(10) * turn as u32)?;
+        stage.move_leaf(0, FIRST_GROUP)?;
+        stage.begin_move(0, other);
+        stage.world.run_for(Duration::from_millis(50) * turn)?;
         let snapshot = stage.open(&Fences::all(), SECOND, 0)?;
         assert!(snapshot.gaps.iter().all(|gap| !gap.contains(&key(0))), "turn {turn}");
-        stage.world.run_for(SECOND / 2)?;
+        stage.world.run_for(2 * SECOND)?;
     }
+    assert!(moved(&stage) > before + 20, "the leaf did not move");
     Ok(())
 }
 
@@ -392,25 +401,28 @@ fn a_leaf_that_changes_and_moves_while_a_snapshot_is_being_opened_can_be_read_at
     let giver = Party::Machine(stage.world.leader_of(FIRST_GROUP).unwrap());
     stage.world.inject(Fault::Distance(Party::Machine(opener), giver, SECOND / 10))?;
     let client = stage.world.add_client(ClientKind::Simple(opener));
-    let opening = Op::Snapshots(Box::new(Snapshots::of(&Fences::all(), SnapshotWish::Open(HOUR))));
+    // Of these keys the first group has only one leaf.
+    let opening =
+        Op::Snapshots(Box::new(Snapshots::of(&Fences::new(&key(20), None), SnapshotWish::Open(HOUR))));
     let ticket = stage.world.submit(client, opening, 10 * SECOND);
-    // The far group has the pin, and the first has yet to get it. That one passes its revision, and gives a changed leaf away.
-    stage.world.run_for(SECOND * 12 / 100)?;
+    // The far group has the pin, and the first has yet to get it. That one passes its revision, and gives the changed leaf away.
+    stage.world.run_for(SECOND * 11 / 100)?;
     for _ in 0..2 {
         let id = stage.open(&only(0), HOUR, 0)?.id;
         stage.count(Snapshots::of(&only(0), release(id)))?;
     }
-    stage.put(0)?;
-    stage.begin_move(0, stage.far);
+    stage.put(20)?;
+    stage.begin_move(20, stage.far);
     assert!(!stage.world.has_ended(ticket), "the opening was not overtaken");
     let Ok(Outcome::Snapshots(opened)) = stage.world.wait(ticket)?.result else { panic!("it does not open") };
-    assert!(stage.can_read(opened[0].snapshot.id, 0)?);
+    assert!(stage.can_read(opened[0].snapshot.id, 20)?);
     Ok(())
 }
 
 #[test]
 fn a_leaf_with_a_large_past_splits_and_gives_up_no_snapshot() -> Result {
-    let mut world = World::new(Setup::default());
+    let settings = Settings { leaf_bytes: 1 << 20, ..Settings::default() };
+    let mut world = World::new(Setup { settings, ..Setup::default() });
     world.await_groups()?;
     let client = world.add_client(ClientKind::Smart(world.machines()));
     let (mut stage, mut ids) = (Stage { world, client, far: FIRST_GROUP }, Vec::new());
