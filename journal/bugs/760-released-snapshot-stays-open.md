@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A release went only to the present homes of the keys that it named, and a group never dropped a pin whose keys it had given away.
 
-**Fix.** A release covers all the snapshot's keys, or fails. A group names only pins whose keys it serves, and from format 11 on its leader drops the others. It waits while a handoff is arriving, whose pins come before its leaves.
+**Fix.** A release covers all the snapshot's keys, or fails. A group names only pins whose keys it serves, and from format 11 on its leader drops the others. It waits while a handoff is arriving, whose pins come before its leaves. Keys may return before that, so a handoff also carries their recent releases. We found that by reading, and only the seeds could show it.
 
 **Cost.** One log entry when a snapshot's last leaf leaves a group.
 

@@ -149,8 +149,7 @@ impl Pins {
     /// Whether the pin's client no longer waits for it, since it has withdrawn the opening, or has kept or released a twin.
     pub fn is_unwanted(&self, pin: &Pin) -> bool {
         let kept = self.iter().filter(|other| !other.ext.keeps.is_empty());
-        let ended = self.ext.releases.iter().filter_map(|release| release.ended.as_ref());
-        kept.chain(ended).any(|other| other.is_twin_of(pin))
+        kept.chain(self.ended()).any(|other| other.is_twin_of(pin))
             || self.ext.releases.iter().any(|release| release.order.ends(pin))
     }
 
@@ -235,6 +234,11 @@ impl Pins {
         {
             releases.remove(0);
         }
+    }
+
+    /// Returns the pins that clients have lately released.
+    pub fn ended(&self) -> impl Iterator<Item = &Pin> {
+        self.ext.releases.iter().filter_map(|release| release.ended.as_ref())
     }
 
     /// Returns the pin that this release has ended.

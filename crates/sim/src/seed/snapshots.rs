@@ -153,7 +153,9 @@ impl SnapshotReader {
         }
         if let Ok(Outcome::Snapshots(all)) = world.call(self.client, list, TIMEOUT)?.result {
             let is_listed = |released: &&Snapshot| all.iter().any(|open| open.snapshot.id == released.id);
+            // Before format 11 a group keeps the pin of keys that have left, and they may come back.
             if let Some(released) = self.released.iter().find(is_listed)
+                && world.setup().format >= rightlink_protocol::Format::V11
                 && !self.is_beyond_judging(released, world)
             {
                 return Err(Broken::Progress.by(format!("{released:?} has outlived its release")));

@@ -78,6 +78,31 @@ impl Travelling for Snapshots {
     }
 }
 
+/// The releases of snapshots. Keys may return to a group that has yet to drop their pin, and that a release has passed over.
+pub struct Releases;
+
+impl Travelling for Releases {
+    type Packed = Vec<rightlink_wire::SnapshotId>;
+
+    fn pack(Departure { run, state, .. }: &Departure<'_>) -> Option<PayloadItem> {
+        let ended = state.ledger.ext.pins.ended().filter(|pin| pin.snapshot.keys.overlaps(&run.fences));
+        let ids = Vec::from_iter(ended.map(|pin| pin.snapshot.id));
+        (!ids.is_empty()).then_some(PayloadItem::Releases(ids))
+    }
+
+    fn unpack(ids: Self::Packed, ledger: &mut GroupMeta) {
+        ledger.ext.pins.retain(|pin| !ids.contains(&pin.snapshot.id));
+    }
+
+    fn follow(event: Event<'_>, _: &mut GroupState) {
+        match event {
+            // They are forgotten by age alone.
+            Adopting(_) | Adopted(..) | GivingUp { .. } | GivenUp(_) => {}
+            LettingGo(_) | Left(_) | Arriving(_) | Arrived(_) => {}
+        }
+    }
+}
+
 /// The counter of revisions, which must be above those of every key that the group has.
 pub struct Revisions;
 

@@ -27,6 +27,7 @@ macro_rules! each_kind {
         [
             kinds::WriteIds::$method $arguments,
             kinds::Snapshots::$method $arguments,
+            kinds::Releases::$method $arguments,
             kinds::Revisions::$method $arguments,
             kinds::ParcelIndex::$method $arguments,
             kinds::Histories::$method $arguments,

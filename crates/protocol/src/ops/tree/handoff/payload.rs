@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::ops::Applied;
 use crate::ops::index::Handed;
 use crate::ops::travel::kinds::{
-    Histories, Lineages, ParcelIndex, Removals, Revisions, Salvages, Snapshots, WriteIds,
+    Histories, Lineages, ParcelIndex, Releases, Removals, Revisions, Salvages, Snapshots, WriteIds,
 };
 use crate::ops::travel::{self, Arrival, Departure, Travelling};
 use crate::roster::IndexBuild;
@@ -52,6 +52,8 @@ pub enum PayloadItem {
     Lineage(rightlink_wire::Lineage),
     /// The snapshots of the run's keys. It needs format 10.
     Pins(Vec<Pin>),
+    /// Those that have lately been released. It needs format 11.
+    Releases(Vec<rightlink_wire::SnapshotId>),
 }
 
 /// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
@@ -165,6 +167,7 @@ pub fn take_piece(
             PayloadItem::Givers(givers) => Histories::unpack(givers, ledger),
             PayloadItem::Removals(notes) => Removals::unpack(notes, ledger),
             PayloadItem::Lineage(lineage) => Lineages::unpack(lineage, ledger),
+            PayloadItem::Releases(ids) => Releases::unpack(ids, ledger),
             PayloadItem::Pins(pins) => Snapshots::unpack(pins, ledger),
             PayloadItem::Rebuilt(ranges) => Salvages::unpack(ranges, ledger),
             PayloadItem::End(forwarding)
