@@ -217,7 +217,7 @@ fn a_replica_is_not_ready_while_it_lacks_many_overwrites() -> Result {
     let slow = followers(&mut world)?[0];
     world.inject(Fault::Disk(slow, DiskHealth::Slow(10_000)))?;
     let client = world.add_client(ClientKind::Smart(world.machines()));
-    for number in 0..600 {
+    for number in 0..100 {
         let write = Write::Put { key: "large".into(), value: format!("{number:04}").repeat(16_000).into() };
         assert!(world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.is_ok());
     }

@@ -30,13 +30,11 @@ fn a_roster_that_has_not_heard_of_a_recovery_does_not_lift_its_fence() {
 fn a_request_that_names_an_unknown_recovery_is_told_so_however_late_the_electors_are() {
     for role in 0..2 {
         let mut trio = Trio::new();
-        let machines = trio.roles();
         for _ in 0..4 {
-            machines.into_iter().for_each(|machine| trio.suspend(machine));
-            trio.run_ms(600);
-            machines.into_iter().for_each(|machine| trio.resume(machine));
+            trio.stand_still_ms(600);
             trio.run_ms(50);
         }
+        assert!(trio.machine(trio.roles()[0]).env.peers.lenience() > std::time::Duration::from_secs(1));
         trio.hold(|packet| matches!(packet.message(), Message::Quorum(_)));
         let mut seen = Seen::default();
         seen.recovery = 1;

@@ -175,6 +175,11 @@ impl Trio {
         self.host(id).is_suspended = false;
     }
 
+    /// Lets time pass in which no machine runs, as when their computer is crowded.
+    pub fn stand_still_ms(&mut self, span: u64) {
+        self.hosts.values_mut().for_each(|host| host.now = host.now + Duration::from_millis(span));
+    }
+
     /// The time on the machine's own clock.
     pub fn now(&self, id: MachineId) -> Time {
         self.hosts[&id].now
