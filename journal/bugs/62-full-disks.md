@@ -184,3 +184,18 @@ That test showed one more way to be stuck. While the third member is down, the f
 
 An independent test sent the same 200 MB by `import`. The follower stayed full in four runs of four, as it did before this change. Its ballast was spent, and its index had 7 to 20 MB, up to 5 of them not yet mirrored. That fits the same cause: a row with megabytes of unapplied entries, which is written twice. In one run a replica was dropped and nothing was freed, since the store was not waiting yet. A fresh start now also needs half a megabyte of the store's reserve.
 The next design is to count unapplied entries three times in `store_takes`: in both copies of the row, and as pages.
+
+## The follower that filled during an import
+
+We ran that import again, and the follower stayed full in two runs of two. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| A checkpoint wrote a burst of unapplied entries to both copies of the index, which grew to 20 MB each and took the ballast | With under 512 MiB of room, a follower drops appends while its unapplied entries pass both 1 MiB and a 32nd of that room, if the others can commit without it |
+| A fresh start wants the node's own files to be three quarters of the disk, but counted neither the index nor the ballast | It counts them |
+| It went by the store's room, which leaves out the part of the ballast that is kept for freeing pages | A ballast that holds the checkpoint will do |
+
+With the first two fixes, two runs of three freed the disk. With all three, six of six did. A follower on such a disk catches up more slowly after a burst.
+
+A leader's own unapplied entries are still bounded only by its queue, and the index reached 8 MB in those runs. So the case `import` of `62-deleting-frees-too-little.py` may still fail.
+`a_follower_with_little_room_keeps_few_entries_unapplied_and_catches_up_later` tests the first fix. Only that case tests the other two.

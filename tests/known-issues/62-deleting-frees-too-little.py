@@ -1,13 +1,15 @@
-"""Three ways in which deleting did not free a full disk, with no other machine to replace it. The first is fixed.
+"""Four ways in which deleting did not free a full disk, with no other machine to replace it. The first is fixed.
 
 behind   One disk of three is small, and fills with records while puts go on. All the records that it holds are then deleted.
          What it has missed would fit on the disk, but not in the room that it has left before it learns of the delete.
          Control: those are deleted too.
+import   The same, but the records come in one burst. It shows only if the small disk's own leads fill its index.
 reserve  Another program fills all three disks, and gets the blocks of their ballast as well. That stands for a checkpoint
          that was larger than the ballast. Every record is then deleted. Control: the ballast stays.
 single   On the same disks, the delete of a single key is refused although the logs have room. Control: the ballast stays.
 """
 
+# fails sometimes: import
 # fails sometimes: reserve
 # fails sometimes: single
 # passes: behind
@@ -15,6 +17,7 @@ single   On the same disks, the delete of a single key is refused although the l
 # passes: reserve control
 # passes: single control
 
+import base64
 import contextlib
 import glob
 import os
@@ -28,7 +31,7 @@ from rawclient import BIN, Conn, failure, put
 from verdict import give_up, judge
 
 PORT, MODE, CONTROL = 26290, sys.argv[1], "control" in sys.argv
-SMALL = [2] if MODE == "behind" else [0, 1, 2]
+SMALL = [2] if MODE in ("behind", "import") else [0, 1, 2]
 d, nodes = tempfile.mkdtemp(), []
 env = dict(os.environ, RIGHTLINK_CLUSTER=",".join(f"127.0.0.1:{PORT + i}" for i in range(3)))
 
@@ -43,6 +46,15 @@ def write(megabytes):
         if any(map(failure, conn.many([put(b"k%03d-%03d" % (mb, n), os.urandom(8192)) for n in range(128)]))):
             give_up("a put was refused")
         time.sleep(0.1)
+    time.sleep(7)
+
+
+def import_at_once(megabytes):
+    with open(f"{d}/records.jsonl", "w") as file:
+        for mb in range(megabytes):
+            file.writelines(f'{{"key":"k{mb:03}-{n:03}","value":"{base64.b85encode(os.urandom(6800)).decode()}"}}\n' for n in range(128))
+    if cli("import", file.name).returncode:
+        give_up("the import failed")
     time.sleep(7)
 
 
@@ -71,8 +83,8 @@ try:
     # If the records were spread over groups, those that lose all of theirs would free the room for the rest.
     if cli("hold", "balance", "1h").returncode:
         give_up("could not hold the balancing")
-    write(200 if MODE == "behind" else 50)
-    if MODE != "behind":
+    (import_at_once if MODE == "import" else write)(200 if len(SMALL) == 1 else 50)
+    if len(SMALL) > 1:
         for _ in range(20):
             for i in SMALL:
                 take_every_block(i)
@@ -82,7 +94,7 @@ try:
         give_up("no disk is full")
     if MODE == "single":
         judge(cli("delete", "k000-000").returncode != 0, "the delete of one key is refused", "it is served")
-    end = "k170" if MODE == "behind" and not CONTROL else "l"
+    end = "k170" if len(SMALL) == 1 and not CONTROL else "l"
     if cli("delete", "--from", "k", "--to", end, "--yes").returncode:
         give_up("could not delete")
     until = time.time() + 25

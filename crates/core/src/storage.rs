@@ -37,6 +37,9 @@ pub const STORE_RESERVE_BYTES: u64 = 1 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {
     pub used: u64,
+    /// What its index and its ballast take beside that.
+    pub index: u64,
+    pub ballast: u64,
     pub headroom: u64,
     /// How many must be freed for a full disk to have room.
     pub shortfall: u64,

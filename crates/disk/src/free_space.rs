@@ -84,7 +84,15 @@ impl Room {
         let (room, owed) =
             (self.unreserved_bytes(), self.wanted_ballast_bytes().saturating_sub(self.ballast.held_bytes()));
         let shortfall = (owed + reserve + reserve / 2).saturating_sub(room);
-        Some(DiskSpace { used: pages + log, headroom: room.saturating_sub(reserve), shortfall, total })
+        let (index, ballast) = (self.entry_bytes.load(Ordering::Relaxed), self.ballast.held_bytes());
+        Some(DiskSpace {
+            used: pages + log,
+            index,
+            ballast,
+            headroom: room.saturating_sub(reserve),
+            shortfall,
+            total,
+        })
     }
 
     /// Whether a checkpoint of so many bytes would have to draw on the ballast, or one already has.

@@ -17,7 +17,7 @@ impl World {
         let (size, disk) = (self.disk_bytes(id)?, &self.hosts[&id].disk);
         let used = disk.image.page_bytes() + disk.live_log_bytes();
         let headroom = if disk.health.is_full() { 0 } else { size.saturating_sub(used) };
-        Some(DiskSpace { used, headroom, shortfall: size / 8, total: size })
+        Some(DiskSpace { used, index: 0, ballast: 0, headroom, shortfall: size / 8, total: size })
     }
 
     /// Tells every machine how full its disk is. The sizes are chosen so that all records fit, if they are placed well.

@@ -410,6 +410,8 @@ fn in_format_9_a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_m
             least.bytes as usize + memory * in_memory - least.limit_bytes as usize;
         machine.note_space(Some(crate::storage::DiskSpace {
             used: 0,
+            index: 0,
+            ballast: 0,
             headroom: (disk * on_disk) as u64,
             shortfall: 0,
             total: 0,
@@ -544,4 +546,25 @@ fn a_follower_with_no_memory_to_spare_keeps_no_log_for_a_member_that_lags() {
     trio.run_ms(200);
     let needed = trio.last_logged(absent).index;
     assert!(base(&trio, leader) <= needed && base(&trio, follower) > needed);
+}
+
+/// Bug 62: a checkpoint wrote them all to both copies of the index, which took the disk's reserves.
+#[test]
+fn a_follower_with_little_room_keeps_few_entries_unapplied_and_catches_up_later() {
+    let mut trio = Trio::with(Default::default());
+    let [leader, small, _] = trio.roles();
+    let (used, index, ballast, shortfall) = Default::default();
+    let space =
+        crate::storage::DiskSpace { used, index, ballast, headroom: 8 << 20, shortfall, total: 64 << 20 };
+    trio.machine_mut(small).note_space(Some(space));
+    trio.disk(small).is_stalled = true;
+    for _ in 0..64 {
+        let write = Write::Put { key: "key".into(), value: Bytes::from_static(&VALUE) };
+        assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
+    }
+    trio.run_ms(20);
+    let unapplied = trio.machine(small).replicas.get(GROUP).unwrap().core().consensus.unapplied_bytes();
+    assert!(unapplied < 2 * MIB, "{unapplied} bytes are unapplied");
+    trio.disk(small).is_stalled = false;
+    trio.run_until(|trio| trio.last_logged(small) == trio.last_logged(leader));
 }

@@ -36,16 +36,19 @@ impl FreshStart {
 /// Returns the replica that would shrink most, if the disk would have room once all had caught up.
 fn choose(replicas: &Replicas, env: &Env) -> Option<GroupId> {
     // A leader of an earlier release would go on counting what the dropped replica had acknowledged.
-    let DiskSpace { used, shortfall, total, .. } =
+    let DiskSpace { used, index, ballast, shortfall, total, .. } =
         env.health.space.filter(|_| env.health.disk_full && env.format() >= Format::V11)?;
     // Another program that has filled the disk may take the freed room too, and the replica would then stay empty.
-    if used * (env.roster.shards_of(env.me).count() as u64) < total / 4 * 3 {
+    if (used + index + ballast) * (env.roster.shards_of(env.me).count() as u64) < total / 4 * 3 {
         return None;
     }
     // Nothing is freed until a checkpoint has recorded it, which needs a store that works and still has its reserve.
     let needed = env.storage.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 2;
     let lacks_room = env.storage.log.room.store_bytes().is_some_and(|room| room < needed);
-    if lacks_room || env.storage.pages.store_stall(env.now) > LONGEST_WRITE {
+    // That figure leaves out the part of the ballast which is kept for just such a checkpoint, and for the removal of its rows.
+    let rows: usize = replicas.active().map(|replica| replica.core().state.nodes.metadata_bytes()).sum();
+    let fits_ballast = needed + (env.storage.log.replay_bytes() + 2 * rows) as u64 <= ballast;
+    if (lacks_room && !fits_ballast) || env.storage.pages.store_stall(env.now) > LONGEST_WRITE {
         return None;
     }
     let shrinkage = |replica: &Replica| {

@@ -25,6 +25,9 @@ use crate::replica::reads::read_index::ReadIndex;
 use crate::state::{Node, Nodes};
 use crate::{Term, Time, VALUE_BUDGET_BYTES, ops};
 
+/// A follower keeps so many bytes of its disk free for each that it has yet to apply, until it could have more than a leader sends.
+const FREE_PER_UNAPPLIED: usize = 32;
+const AMPLE_UNAPPLIED_BYTES: usize = 16 << 20;
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
 /// Bounds a leader's uncommitted deletes while its group's disks are full. If the followers stop logging, the next
@@ -301,6 +304,18 @@ fn is_outrun(env: &Env) -> bool {
     env.now < pages.layouts_lag_until.max(pages.tidying_lags_until)
         && env.storage.cache.is_squeezed()
         && (env.health.is_disk_slow() || env.health.disk_full)
+}
+
+/// Whether a follower should first apply what it has. A checkpoint writes unapplied entries to both copies of the index, where
+/// they stay until a merge has room, so on a small disk one burst could take all the reserves.
+pub fn has_too_much_unapplied(append: &RaftMessage, core: &Core, env: &Env) -> bool {
+    let most = env.health.space.map(|space| space.headroom as usize / FREE_PER_UNAPPLIED);
+    let Some(most) = most.filter(|&most| most < AMPLE_UNAPPLIED_BYTES) else { return false };
+    // What is here is applied only once it is committed, which must not wait for this append.
+    append.command_bytes() > 0
+        && core.consensus.last().term == append.term
+        && core.mates.majority_can_commit(core, env)
+        && core.consensus.unapplied_bytes() > most.max(env.limits.frame_bytes)
 }
 
 /// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them
