@@ -113,7 +113,9 @@ impl Grants {
             Addressing::Stored(Scope::Table(name)) => {
                 (name.as_str(), Some(keys.first().and_then(TableId::of).ok_or(OTHER_TABLE)?), true)
             }
-            Addressing::Stored(Scope::Tree) => return Err("may not use the keys of all tables"),
+            Addressing::Stored(Scope::Tree | Scope::TreeOfOldTool) => {
+                return Err("may not use the keys of all tables");
+            }
             Addressing::Within(name, id) => (name, Some(id), false),
         };
         let span = match (keys.span(), id) {

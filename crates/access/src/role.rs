@@ -203,7 +203,7 @@ impl Role {
                 match addressing {
                     _ if rightlink_core::planted!(LastDepotGrantsTables) => stays_within(depots, keys)?,
                     Addressing::Stored(Scope::Default) => stays_within(depots, keys)?,
-                    Addressing::Stored(Scope::Tree) => {
+                    Addressing::Stored(Scope::Tree | Scope::TreeOfOldTool) => {
                         stays_within(depots, keys)?;
                         require(keys.end_by(RESERVED_START), ONLY_DEFAULT)?
                     }

@@ -58,7 +58,8 @@ impl Request {
                 recovery: self.seen.recovery.into(),
                 checked_before: self.seen.checked_before,
                 table: if let Scope::Table(name) = &self.scope { name.to_string() } else { String::new() },
-                is_for_all_tables: self.scope == Scope::Tree,
+                is_for_all_tables: matches!(self.scope, Scope::Tree | Scope::TreeOfOldTool),
+                reads_format_11: self.scope == Scope::Tree,
                 op,
             },
         );
@@ -105,6 +106,7 @@ impl Request {
             checked_before,
             table,
             is_for_all_tables,
+            reads_format_11,
             op,
         } = frame::read_message(payload)?;
         let nonce = write_id.map_or(Nonce::NONE, |id| id.nonce.into());
@@ -125,7 +127,8 @@ impl Request {
         };
         let scope = match (table.is_empty(), is_for_all_tables) {
             (false, _) => Scope::Table(table.into()),
-            (true, true) => Scope::Tree,
+            (true, true) if reads_format_11 => Scope::Tree,
+            (true, true) => Scope::TreeOfOldTool,
             (true, false) => Scope::Default,
         };
         Ok(Request {

@@ -23,6 +23,8 @@ pub enum Scope {
     Table(Arc<String>),
     /// The keys of all tables as they are stored, for backups and the like.
     Tree,
+    /// The same, from a release that cannot read a roster of format 11.
+    TreeOfOldTool,
 }
 
 impl Scope {
@@ -33,7 +35,7 @@ impl Scope {
             Scope::Table(name) => {
                 super::declaration::fits("table's name", name.as_bytes(), rightlink_tree::MAX_KEY_BYTES)
             }
-            Scope::Default | Scope::Tree => Ok(()),
+            Scope::Default | Scope::Tree | Scope::TreeOfOldTool => Ok(()),
         }
     }
 

@@ -22,7 +22,16 @@ pub fn confine(op: &mut Op, scope: &Scope, roster: &Roster) -> Option<Outcome> {
         Scope::Default if keys.end_by(RESERVED_START) || roster.format() < Format::V10 => None,
         Scope::Default => confine_to_default(op, roster),
         Scope::Table(name) => confine_to_table(op, name, roster).err(),
-        Scope::Tree => {
+        // Its follower would go on with the tables and the revoked names that it last read.
+        Scope::TreeOfOldTool
+            if (op.changes().is_some() || matches!(op, Op::Sweep(_))) && roster.format() >= Format::V11 =>
+        {
+            Some(Outcome::failed(
+                FailureKind::Invalid,
+                "this backup is made by an earlier release, which must be upgraded. Run the same command with the cluster's release",
+            ))
+        }
+        Scope::Tree | Scope::TreeOfOldTool => {
             // Only a walk in ascending order is led over the parcel index.
             let is_refused = matches!(keys, Keys::Range { from, reverse, .. } if (reverse || op.deletes_range()) && from[..] < *TABLES_START)
                 && !keys.end_by(RESERVED_START)

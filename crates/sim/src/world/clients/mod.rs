@@ -322,7 +322,7 @@ impl World {
         let end = match scope {
             Scope::Default => RESERVED_START.max(from).into(),
             Scope::Table(_) => TableId::of(from)?.end(),
-            Scope::Tree => return None,
+            Scope::Tree | Scope::TreeOfOldTool => return None,
         };
         (!keys.end_by(&end) && self.roster().format() >= Format::V10).then(|| {
             let mut op = op.clone();
