@@ -70,18 +70,27 @@ pub fn keys_of_tables_after(number: u32) -> impl Iterator<Item = Fences> {
     kinds.map(keys).filter(|keys| !keys.is_empty())
 }
 
+impl Fault {
+    /// Returns what a restore can do about it.
+    pub fn advice(&self) -> String {
+        const ACCEPT: &str = "To restore it all the same, add --partial.";
+        match *self {
+            Fault::PartOfWrite(Some(time)) => format!("{ACCEPT} The last point that has none is --at {}.", Instant(time)),
+            Fault::PartOfWrite(None) | Fault::UnreadTables => ACCEPT.into(),
+            Fault::UnnamedRecords(_) => {
+                "To restore those too, add `--reserved-into NAME`. That table gets them, each after its own table's prefix.".into()
+            }
+        }
+    }
+}
+
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
-            Fault::PartOfWrite(earlier) => {
-                write!(
-                    f,
-                    "this point of the backup was not read at a snapshot, so it may have a part of an atomic write."
-                )?;
-                earlier.map_or(Ok(()), |time| {
-                    write!(f, " The last point that has none is --at {}.", Instant(time))
-                })
-            }
+            Fault::PartOfWrite(_) => write!(
+                f,
+                "this point of the backup was not read at a snapshot, so it may have a part of an atomic write."
+            ),
             Fault::UnreadTables => write!(
                 f,
                 "this point of the backup has only the default table, although its cluster could have others. It was made by a \
@@ -90,7 +99,7 @@ impl fmt::Display for Fault {
             Fault::UnnamedRecords(records) => write!(
                 f,
                 "this point of the backup has {} of tables whose names an earlier release has left out, and may list tables that \
-                 had been dropped. `restore --reserved-into NAME` puts those records into that table, each after its own table's prefix.",
+                 had been dropped.",
                 count(records, "record")
             ),
         }

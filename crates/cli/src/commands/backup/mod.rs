@@ -159,7 +159,10 @@ fn verify(backup: &Backup, crew: &Crew) -> Result<String> {
             true => ("lacks its last step", "Run `rightlink backup` for it again."),
             false => ("cannot be restored as it is", "The next `rightlink backup --incremental` mends that."),
         };
-        return Err(Exit::Negative.because(format!("The {origin} {state}: {fault}")).and(remedy));
+        return Err(Exit::Negative
+            .because(format!("The {origin} {state}: {fault}"))
+            .and(remedy)
+            .and(&fault.advice()));
     }
     let verdict = format!("The {origin} is sound. It holds {}.", contents(&parts));
     Ok(match view.claim().filter(|_| backup.has_links()) {

@@ -292,7 +292,7 @@ impl World {
         let is_foreign = |key: &&[u8]| match scope {
             Scope::Default => key.starts_with(RESERVED_START) && self.setup.format >= Format::V10,
             Scope::Table(_) => TableId::of(key) != table,
-            Scope::Tree => false,
+            Scope::Tree | Scope::TreeOfOldTool => false,
         };
         match outcome {
             Outcome::Page(page) => page.rows.iter().map(|(key, _)| key).find(is_foreign),
