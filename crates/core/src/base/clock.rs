@@ -123,6 +123,11 @@ impl Clock {
     /// gain the time between the two, and every machine would follow it.
     pub fn hear(&mut self, now: Time, reading: Stamp) {
         self.is_set = true;
+        self.advance_to(now, reading);
+    }
+
+    /// Does as [`Clock::hear`] with a reading that is only a lower bound, so the clock may still be behind the others.
+    pub fn advance_to(&mut self, now: Time, reading: Stamp) {
         let arrived_at = self.arrived_at.max(now);
         if reading > self.read(arrived_at) {
             (self.reading, self.read_at) = (reading, arrived_at);

@@ -41,6 +41,31 @@ fn a_fork_of_two_machines_passes_the_lost_revisions_although_one_clock_is_slow()
     Ok(())
 }
 
+/// Bug 810. Holds and the ceiling of revisions count from the recovery's first stamp.
+#[test]
+fn the_clock_leaps_after_a_fork_that_loses_no_keys() -> Result<(), Violation> {
+    let mut world = World::new(Setup { machines: 5, ..Setup::default() });
+    world.await_groups()?;
+    let survivors = [2, 3, 4, 5].map(MachineId);
+    let before = put(&mut world, &survivors)?;
+    world.inject(Fault::Crash(MachineId(1), Crash::Kill))?;
+    assert_eq!(world.fork(&survivors, 0)?, Ok(()));
+    world.run_for(SECOND)?;
+    let ceilings = |world: &World| {
+        survivors.map(|id| {
+            let machine = world.machine(id).expect("it is up");
+            let now = machine.status().clock.expect("it has heard the others");
+            assert!(now >= machine.roster().recoveries().first_stamp(), "a new hold would not count");
+            machine.roster().revision_ceiling(now)
+        })
+    };
+    let earlier = ceilings(&world);
+    assert!(put(&mut world, &survivors)? > before);
+    world.run_for(SECOND)?;
+    assert!(ceilings(&world).iter().min() > earlier.iter().max());
+    world.check_history()
+}
+
 /// Bug 456. The survivor sees nothing of a time in which the others' clocks are a day ahead, and all clocks are slow when it is read.
 #[test]
 fn a_recovery_passes_the_lost_revisions_whatever_the_clocks_say() -> Result<(), Violation> {

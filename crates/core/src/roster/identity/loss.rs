@@ -173,6 +173,14 @@ impl Roster {
         self.recoveries.latest
     }
 
+    /// Returns the least that the cluster's clock may show, since holds and the ceiling of revisions count from there.
+    ///
+    /// While a recovery is open, only the adoption of lost keys makes the clock leap. A lost group that has yet to halt could
+    /// otherwise apply a write whose stamp its successor takes too.
+    pub fn least_stamp(&self) -> Stamp {
+        if self.recovery().is_some() { Stamp(0) } else { self.recoveries().first_stamp() }
+    }
+
     /// The keys that may have lost writes in each of the last few recoveries that have ended, the latest last.
     pub fn ranges_at_risk(&self) -> &[Ranges] {
         &self.recoveries.at_risk

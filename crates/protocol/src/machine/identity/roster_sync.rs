@@ -315,6 +315,7 @@ impl Machine {
         {
             env.net.peers.keep_address(peer, address, env.net.cx.now);
         }
+        env.net.cx.clock.advance_to(env.net.cx.now, env.net.cx.roster.least_stamp());
         env.net.leader_cache.forget_removed(&env.net.cx.roster);
         env.net.overlay.follow_roster(&env.net.cx.roster, env.net.cx.me);
         self.gossiper.announce_roster(env);
