@@ -9,14 +9,14 @@ use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Purge, PurgeProgress};
 use rightlink_protocol::audit::Announcement;
-use rightlink_protocol::index_entry_of;
 use rightlink_protocol::roster::Roster;
-use rightlink_protocol::{Index, MachineId};
+use rightlink_protocol::{Index, MachineId, index_entry_of, index_record_of};
 use rightlink_tree::{Fences, GroupId, Key};
 use rightlink_wire::{node_address, ordinary_keys};
 
+use crate::bulk::first_key;
 use crate::failure::{Exit, Result};
-use crate::output::{self, count};
+use crate::output::{self, count, note};
 use crate::target::Target;
 
 /// Every machine is sent them all, again and again.
@@ -24,6 +24,14 @@ pub const MOST_KEYS: usize = 100;
 const PAUSE: Duration = Duration::from_millis(100);
 /// A machine or a part of the index that fails for so long is taken to be down.
 const TIME_TO_RETURN: Duration = Duration::from_secs(10);
+
+/// Says that a purge has found nothing to delete at this `place`. That is no error, since a record may have been deleted earlier.
+pub fn note_no_record(place: &str, target: &Target) {
+    note(format!(
+        "There was no record {place} in {}. Unless it was deleted earlier, check the key and --table.",
+        target.describe_table()
+    ));
+}
 
 /// A purge that is in the audit trail.
 pub struct Purging {
@@ -169,13 +177,21 @@ impl Purging {
         }
     }
 
+    /// Whether some record has the same entry as this key. It may have been put again, or share the start of a long parcel id.
+    async fn is_entry_needed(&self, key: &Key) -> bool {
+        let entry = index_entry_of(key);
+        let Some(start) = entry.as_ref().and_then(|entry| index_record_of(entry)) else { return false };
+        let first = first_key(&Fences::new(&start, None), &self.client).await;
+        first.is_ok_and(|first| first.is_some_and(|first| index_entry_of(&first) == entry))
+    }
+
     /// Has the key's entry removed from the parcel index, or says why it is still there.
     async fn unindex(&self, key: &Key, deadline: Instant) -> Option<String> {
         let deadline = deadline.min(Instant::now() + TIME_TO_RETURN);
         loop {
             let obstacle = match self.fleet.ask_any(AdminRequest::Unindex(key.clone())).await {
                 Ok(AdminReply::Done) => return None,
-                Ok(_) if matches!(self.client.get(key.clone()).await, Ok(Some(_))) => return None,
+                Ok(_) if self.is_entry_needed(key).await => return None,
                 Ok(_) => "it is still there".into(),
                 Err(error) => error.reason().to_string(),
             };

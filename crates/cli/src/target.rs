@@ -140,6 +140,11 @@ impl Target {
         self.table.get()?.as_ref()
     }
 
+    /// Names the command's table within a sentence.
+    pub fn describe_table(&self) -> String {
+        self.table().map_or("the default table".into(), |table| format!("the table `{}`", table.name()))
+    }
+
     pub fn fleet(&self) -> Result<Fleet> {
         self.fleet_of(self.addresses()?)
     }

@@ -105,6 +105,9 @@ pub async fn run(target: &Target, args: Args) -> Result {
         let purging = if purge { Some(Purging::announce(target, &ranges).await?) } else { None };
         let client = target.client().await?;
         for (done, key) in keys.into_iter().enumerate() {
+            if purge && if_revision.is_none() && matches!(client.get(key.clone()).await, Ok(None)) {
+                purge::note_no_record(&format!("for {}", notation.show_key(&key)), target);
+            }
             match if_revision.map(Condition::Revision) {
                 None => client.delete(key).await.map_err(|error| partway(done, error))?,
                 Some(condition) if client.delete_if(key.clone(), condition).await? => {}
@@ -166,6 +169,9 @@ pub async fn run(target: &Target, args: Args) -> Result {
     } else {
         let purging =
             if purge { Some(Purging::announce(target, std::slice::from_ref(&range)).await?) } else { None };
+        if purge && matches!(first_key(&range, &target.client().await?).await, Ok(None)) {
+            purge::note_no_record(&format!("in {shown}"), target);
+        }
         erase(target, &range).await?;
         note(format!("Removed the records in {shown}."));
         if let Some(purging) = purging {

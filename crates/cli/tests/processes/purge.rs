@@ -66,3 +66,52 @@ async fn a_range_of_a_table_is_purged_only_by_an_admin() {
     assert!(!has(&cluster.local.data_dir(0), SECRET));
     assert_eq!(cluster.run("scan --table people").succeeds(), "bob/address\tkept\n");
 }
+
+/// Bug 755.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_purge_reaches_what_a_snapshot_keeps_of_a_dropped_table_and_spares_its_neighbours() {
+    let cluster = Cluster::up(1, "--leaf-records 16");
+    for table in ["people", "loads"] {
+        cluster.run(&format!("table create {table} --key bytes")).succeeds();
+        let lines = String::from_iter((0..100).map(|n| format!("key-{n:03},old\n")));
+        run(&mut cluster.command(&format!("import --table {table}")), &lines).succeeds();
+    }
+    cluster.client().await.table("people").await.unwrap().put("key-007", SECRET).await.unwrap();
+    let snapshot = cluster.run("snapshot").succeeds();
+    cluster.run("put --table loads key-000 new").succeeds();
+    let backup = cluster.dir().join("backup");
+    cluster.run(&format!("backup {}", backup.display())).succeeds();
+    cluster.run("table drop people --yes").succeeds();
+    cluster.run(&format!("restore --table people {}", backup.display())).succeeds();
+    assert!(has(&cluster.local.data_dir(0), SECRET));
+    cluster.run("delete --purge --table people key-007").succeeds();
+    assert!(!has(&cluster.local.data_dir(0), SECRET));
+    assert_eq!(
+        cluster.run(&format!("get --table loads key-000 --snapshot {snapshot}")).succeeds().trim(),
+        "old"
+    );
+    cluster.check();
+}
+
+/// Bug 769.
+#[test]
+fn an_entry_of_the_index_that_another_scan_shares_holds_up_no_purge() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("set parcel-index on").succeeds();
+    let [purged, kept] = ["a", "b"].map(|end| format!("{}{end}", "p".repeat(1011)));
+    let key = |parcel: &str| format!("17/2027-01-02T08:00:00Z/{parcel}");
+    [&purged, &kept].iter().for_each(|parcel| _ = cluster.run(&format!("put {} v", key(parcel))).succeeds());
+    cluster.run(&format!("delete --purge {}", key(&purged))).succeeds();
+    assert_eq!(cluster.run(&format!("where {kept}")).succeeds().lines().count(), 1);
+}
+
+#[test]
+fn a_purge_says_when_it_has_found_no_record() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create people --key bytes").succeeds();
+    cluster.run("put --table people ann address").succeeds();
+    let notes = |words: &str| cluster.run(&format!("delete --purge {words}")).stderr;
+    assert!(notes("ann").contains("no record for ann in the default table"));
+    assert!(!notes("--table people ann").contains("no record"));
+    assert!(notes("--table people --from a --to b --yes").contains("There was no record in"));
+}

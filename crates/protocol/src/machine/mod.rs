@@ -239,6 +239,7 @@ impl Machine {
         };
         env.health.watermark = watermark;
         env.net.overlay.follow_roster(&env.net.cx.roster, me);
+        env.net.cx.clock.advance_to(now, env.net.cx.roster.least_stamp());
         if env.roster.machines.len() == 1 {
             env.net.cx.clock.hear(now, clock);
         }
@@ -489,7 +490,7 @@ impl Machine {
         if std::mem::take(&mut self.env.heartbeat_now) {
             self.replicas.pulse(&mut self.env);
         }
-        let awaits_checkpoint = self.purges.await_checkpoint();
+        let awaits_checkpoint = self.purges.await_checkpoint(self.env.counters.checkpoints);
         self.replicas
             .persist(awaits_checkpoint, &mut self.env, |request| effects.push(Effect::Disk(request)));
         effects.extend(self.purges.take_wipe(&self.env).map(Effect::Disk));

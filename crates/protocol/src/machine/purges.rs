@@ -1,19 +1,22 @@
 //! Removing the last traces of deleted records from this machine.
 //!
 //! A delete only hides a record beneath a later page. It also stays in pages that its leaf once shared with others, in what is kept
-//! for snapshots, in the log and in free space. So each replica writes again every leaf that may have such a page. Two checkpoints then
+//! for snapshots, in the log and in free space. So each replica writes again every leaf that may have such a page. Checkpoints then
 //! free the old pages and cover the log, and the disk clears all that is free.
+//!
+//! A table may have been dropped and restored, which leaves its records under the old number too. So a purge in any table also
+//! removes what is left of all that have been dropped.
 //!
 //! A leaf's past goes with it in a handoff, and may come from a machine that has not got so far. So until the purge ends, a machine
 //! goes on forgetting the past of its keys, unless that is known to be from after the delete.
 //!
 //! Nothing of this is saved. A machine that restarts begins again when it is next asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, Key, Level, Point, RangeSet, Revision};
-use rightlink_wire::ordinary_keys;
+use rightlink_wire::{TableId, ordinary_keys};
 
 use super::replicas::Replicas;
 use crate::admin::{Purge, PurgeProgress};
@@ -21,7 +24,7 @@ use crate::env::{Env, Network, Storage};
 use crate::persist::Unread;
 use crate::replica::Replica;
 use crate::state::{Node, Nodes};
-use crate::storage::{DiskRequest, FileTrouble};
+use crate::storage::{DiskRequest, FileTrouble, PageId};
 use crate::{Index, Time};
 
 const MOST_AT_ONCE: usize = 8;
@@ -42,8 +45,15 @@ pub struct Purges {
     wipes: u64,
 }
 
+/// The keys whose records must leave no trace.
+struct Doomed {
+    named: RangeSet,
+    /// Those of the tables that have been dropped.
+    dropped: RangeSet,
+}
+
 struct Running {
-    keys: RangeSet,
+    keys: Doomed,
     wipes: bool,
     began_at: Time,
     asked_at: Time,
@@ -59,8 +69,15 @@ struct Running {
 enum Step {
     /// The replicas that are not done, each with what it last waited for.
     Rewrite(BTreeMap<GroupId, (Rewrite, &'static str)>),
-    /// Until the machine has taken so many. The last but one is then durable, so no restart brings the old pages back.
-    Checkpoints(u64),
+    /// Until the machine has taken so many checkpoints. All old pages have then been released.
+    Release(u64),
+    /// Until checkpoints have freed these pages. They pass over one that is being read, which can take any time.
+    Free {
+        pages: BTreeSet<PageId>,
+        are_in_use: bool,
+    },
+    /// Until it has taken so many. The last but one is then durable, so no restart brings the old pages back.
+    Settle(u64),
     Wipe(u64),
     Done,
 }
@@ -92,8 +109,7 @@ impl Purges {
                 return PurgeProgress::Waiting("is busy with other purges".into());
             }
             let is_second_round = self.by_id.contains_key(&purge.id);
-            self.by_id
-                .insert(purge.id, Running { is_second_round, ..Running::new(&purge, replicas, env.now) });
+            self.by_id.insert(purge.id, Running { is_second_round, ..Running::new(&purge, replicas, env) });
         }
         let running = self.by_id.get_mut(&purge.id).expect("it has begun");
         running.asked_at = env.now;
@@ -103,7 +119,10 @@ impl Purges {
                 Some((group, (_, obstacle))) => format!("{obstacle} in group {group}"),
                 None => "is removing a replica".into(),
             },
-            Step::Checkpoints(_) => "is waiting for a checkpoint".into(),
+            Step::Free { are_in_use: true, .. } => {
+                "is waiting for its disk to finish with an old page".into()
+            }
+            Step::Release(_) | Step::Free { .. } | Step::Settle(_) => "is waiting for a checkpoint".into(),
             Step::Wipe(_) => "is clearing the free space of its files".into(),
             Step::Done => {
                 let remains = running
@@ -128,8 +147,10 @@ impl Purges {
                 continue;
             }
             for replica in replicas.iter_mut().filter(|replica| !replica.is_halted()) {
-                forget_past(keys, rewritten, &mut replica.state_mut().nodes);
+                forget_past(&keys.named, rewritten, &mut replica.state_mut().nodes);
+                forget_dropped(&keys.dropped, &mut replica.state_mut().nodes);
             }
+            step.follow_checkpoints(env);
             let Step::Rewrite(rewrites) = step else { continue };
             env.hasten_background_work();
             rewrites.retain(|&group, (rewrite, obstacle)| {
@@ -141,7 +162,7 @@ impl Purges {
                     return true;
                 }
                 let (state, mut served) = (&replica.core().state, RangeSet::default());
-                for keys in keys.iter() {
+                for keys in keys.named.iter() {
                     state.nodes.extents_within(Level::LEAF, &keys).for_each(|extent| served.insert(&extent));
                 }
                 rewritten.push((served, state.ledger.last_revision()));
@@ -152,20 +173,24 @@ impl Purges {
             let awaits_drop =
                 replicas.is_dropping() || (*leaves_remains && env.now - *began_at < TIME_TO_DROP);
             if rewrites.is_empty() && !awaits_drop {
-                *step = Step::Checkpoints(env.counters.checkpoints + 2);
+                *step = Step::Release(env.counters.checkpoints + 2);
             }
         }
     }
 
     #[inline]
-    pub fn await_checkpoint(&self) -> bool {
-        self.by_id.values().any(|running| matches!(running.step, Step::Checkpoints(_)))
+    pub fn await_checkpoint(&self, checkpoints: u64) -> bool {
+        self.by_id.values().any(|running| match running.step {
+            Step::Release(due) | Step::Settle(due) => checkpoints < due,
+            Step::Free { are_in_use, .. } => !are_in_use,
+            Step::Rewrite(_) | Step::Wipe(_) | Step::Done => false,
+        })
     }
 
     /// Returns the request for a wipe, once the disk has been given the checkpoints that must come before it.
     #[inline]
     pub fn take_wipe(&mut self, env: &Network) -> Option<DiskRequest> {
-        let is_due = |running: &&mut Running| matches!(running.step, Step::Checkpoints(due) if due <= env.counters.checkpoints);
+        let is_due = |running: &&mut Running| matches!(running.step, Step::Settle(due) if due <= env.counters.checkpoints);
         let running = self.by_id.values_mut().find(is_due)?;
         self.wipes += 1;
         running.step = if running.wipes { Step::Wipe(self.wipes) } else { Step::Done };
@@ -181,10 +206,41 @@ impl Purges {
     }
 }
 
+impl Step {
+    fn follow_checkpoints(&mut self, env: &Env) {
+        let (store, taken) = (&env.storage.pages, env.counters.checkpoints);
+        if matches!(*self, Step::Release(due) if due <= taken) {
+            *self = Step::Free { pages: store.unfreed(), are_in_use: false };
+        }
+        if let Step::Free { pages, are_in_use } = self {
+            *pages = &*pages & &store.unfreed();
+            *are_in_use = pages.iter().all(|&page| store.is_in_use(page));
+            if pages.is_empty() {
+                *self = Step::Settle(taken + 1);
+            }
+        }
+    }
+}
+
+impl Doomed {
+    fn of(purge: &Purge, env: &Network) -> Doomed {
+        let mut named = RangeSet::default();
+        purge.keys.iter().filter(|range| !range.is_empty()).for_each(|range| named.insert(range));
+        let is_in_table = named.iter().any(|keys| TableId::of(&keys.low).is_some());
+        let dropped = if is_in_table { env.roster.tables().dropped_keys() } else { RangeSet::default() };
+        Doomed { named, dropped }
+    }
+
+    /// Whether the leaf's pages may have a record of one of these keys. Nothing says which keys a shared page has.
+    fn may_be_in(&self, node: &Node) -> bool {
+        [&self.named, &self.dropped].iter().any(|keys| keys.overlapping(node.fences()).next().is_some())
+            || node.leaf().is_some_and(|leaf| leaf.is_clipped())
+    }
+}
+
 impl Running {
-    fn new(purge: &Purge, replicas: &Replicas, now: Time) -> Running {
-        let (mut keys, applied) = (RangeSet::default(), BTreeMap::from_iter(purge.applied.iter().copied()));
-        purge.keys.iter().filter(|range| !range.is_empty()).for_each(|range| keys.insert(range));
+    fn new(purge: &Purge, replicas: &Replicas, env: &Network) -> Running {
+        let applied = BTreeMap::from_iter(purge.applied.iter().copied());
         let rewrites = replicas.active().map(|replica| {
             let group = replica.core().state.group();
             let applied = applied.get(&group).copied().unwrap_or_default();
@@ -200,10 +256,10 @@ impl Running {
             step: Step::Rewrite(rewrites.collect()),
             rewritten: Vec::new(),
             is_second_round: false,
-            keys,
+            keys: Doomed::of(purge, env),
             wipes: purge.wipes,
-            began_at: now,
-            asked_at: now,
+            began_at: env.now,
+            asked_at: env.now,
             leaves_remains: false,
         }
     }
@@ -213,7 +269,7 @@ impl Rewrite {
     /// Does one tick's work. The error says what the replica is waiting for, as the rest of a sentence about its machine.
     fn step(
         &mut self,
-        keys: &RangeSet,
+        keys: &Doomed,
         replica: &mut Replica,
         storage: &mut Storage,
     ) -> Result<(), &'static str> {
@@ -228,12 +284,10 @@ impl Rewrite {
         }
         let (revision, indexed) =
             (*self.revision.get_or_insert(state.ledger.last_revision()), &state.ledger.ext.indexed);
-        let is_owed = |keys: Fences| {
-            state.nodes.overlapping(Level::LEAF, &keys).next().is_some()
-                && indexed.least_owed(&keys) <= revision
-        };
+        // A group that has given the leaf away may have read the record before, and still have its entry to send.
+        let is_owed = |keys: Fences| indexed.least_owed(&keys) <= revision;
         if indexed.build.is_on()
-            && keys.iter().filter_map(|keys| keys.intersect(&ordinary_keys())).any(is_owed)
+            && keys.named.iter().filter_map(|keys| keys.intersect(&ordinary_keys())).any(is_owed)
         {
             return Err("is waiting for the parcel index");
         }
@@ -260,7 +314,7 @@ impl Rewrite {
         }
     }
 
-    fn look_further(&mut self, keys: &RangeSet, nodes: &Nodes) {
+    fn look_further(&mut self, keys: &Doomed, nodes: &Nodes) {
         let Some(from) = self.cursor.take() else { return };
         let mut bytes = 0;
         for (looks, node) in nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate() {
@@ -268,7 +322,7 @@ impl Rewrite {
                 self.cursor = Some(node.fences().low.clone());
                 return;
             }
-            if has_suspect_pages(node, keys) || node.ext.past.is_clipped() {
+            if keys.may_be_in(node) || node.ext.past.is_clipped() {
                 self.reading.push(node.fences().clone());
                 bytes += node.bytes().max(LEAST_BYTES);
             }
@@ -296,15 +350,23 @@ fn forget_past(keys: &RangeSet, rewritten: &[(RangeSet, Revision)], nodes: &mut 
     }
 }
 
-/// Whether the leaf's pages may have a record of one of these keys. Nothing says which keys a shared page has.
-fn has_suspect_pages(node: &Node, keys: &RangeSet) -> bool {
-    keys.overlapping(node.fences()).next().is_some() || node.leaf().is_some_and(|leaf| leaf.is_clipped())
+/// Cuts these keys out of every past. Other tables in the same leaves keep theirs.
+fn forget_dropped(dropped: &RangeSet, nodes: &mut Nodes) {
+    if nodes.with_past().is_empty() {
+        return;
+    }
+    for keys in dropped.iter() {
+        let cut = |node: &Node| Some((node.key(), node.past_without(&keys)?));
+        for (key, past) in Vec::from_iter(nodes.overlapping(Level::LEAF, &keys).filter_map(cut)) {
+            nodes.set_past(&key, past);
+        }
+    }
 }
 
 /// Has the first leaf of `rest` give up its suspect pages, takes its keys from those, and returns whether any are left.
 fn rewrite_first(
     rest: &mut Fences,
-    keys: &RangeSet,
+    keys: &Doomed,
     nodes: &mut Nodes,
     storage: &mut Storage,
 ) -> Result<bool, &'static str> {
@@ -316,17 +378,21 @@ fn rewrite_first(
     if node.leaving {
         return Err("has a leaf in a handoff");
     }
-    let (key, high, is_suspect) = (node.key(), node.fences().high.clone(), has_suspect_pages(node, keys));
+    let (key, fences, is_suspect) = (node.key(), node.fences().clone(), keys.may_be_in(node));
     let pages = &mut storage.pages;
     if node.ext.past.is_clipped() {
         nodes.set_past(&key, node.rewritten_past(pages).map_err(describe)?);
     }
     if is_suspect {
         let point = Point::At(&key.1);
-        nodes.fetch(point, pages, &mut storage.cache).expect("the leaf is here").1.map_err(describe)?;
+        let records =
+            nodes.fetch(point, pages, &mut storage.cache).expect("the leaf is here").1.map_err(describe)?;
+        if keys.dropped.overlapping(&fences).any(|dropped| records.within(&dropped).len() > 0) {
+            return Err("is emptying a table that was dropped");
+        }
         nodes.rearrange(point, |leaf| leaf.flatten());
     }
-    let Some(low) = high.key().filter(|low| rest.contains(low)) else { return Ok(false) };
+    let Some(low) = fences.high.key().filter(|low| rest.contains(low)) else { return Ok(false) };
     rest.low = low.clone();
     Ok(true)
 }

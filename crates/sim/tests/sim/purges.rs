@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::Limits;
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Move, Purge, PurgeProgress, Setting};
-use rightlink_protocol::index_entry_of;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Move, Purge, PurgeProgress, Setting};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Limits, MachineId, index_entry_of};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
 use rightlink_tree::{Fences, Key, Level};
 use rightlink_wire::{AtSnapshot, Op, Outcome, Scan, SnapshotWish, Snapshots, Write};
 
@@ -176,5 +175,97 @@ fn a_purge_leaves_no_copy_through_splits_sealing_moves_snapshots_and_restarts() 
         stage.world.scan_all(Scan::of(&Fences::all()), |_| {})?;
         stage.world.check_history()?;
     }
+    Ok(())
+}
+
+/// Returns whether the machine finishes a round of a purge of these keys within a minute.
+fn finishes_round(world: &mut World, machine: MachineId, keys: &[&[u8]], wipes: bool) -> Result<bool> {
+    let replicas = world.machine(machine).expect("it is up").status().replicas;
+    let applied = replicas.iter().map(|it| (it.group, it.applied)).collect();
+    let keys = keys.iter().map(|key| only(key)).collect();
+    let request = AdminRequest::Purge(Purge { id: 1, keys, applied, wipes });
+    for _ in 0..600 {
+        if let Some(AdminReply::Purge(PurgeProgress::Done { .. })) = world.ask(machine, &request)? {
+            return Ok(true);
+        }
+        world.run_for(SECOND / 10)?;
+    }
+    Ok(false)
+}
+
+/// Bug 755. The machine gets the leaf from a mate, but cannot free the page whose read hangs.
+#[test]
+fn a_purge_does_not_end_while_a_read_of_an_old_page_hangs() -> Result {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let (client, slow) = (world.add_client(ClientKind::Smart(world.machines())), world.machines()[2]);
+    for (number, value) in [(0, SECRET), (1, "other")] {
+        let write = Write::Put { key: key(number), value: value.into() };
+        world.call(client, Op::Write { id: None, write }, 30 * SECOND)?.result.expect("it is served");
+    }
+    world.run_for(20 * SECOND)?;
+    world.inject(Fault::Crash(slow, Crash::Kill))?;
+    world.inject(Fault::Injure(slow, Injury::HangPages(1.0)))?;
+    world.inject(Fault::Restart(slow))?;
+    world.run_for(SECOND)?;
+    world.call(client, Op::Write { id: None, write: Write::Delete { key: key(0) } }, 30 * SECOND)?;
+    world.run_for(SECOND)?;
+    for machine in world.machines() {
+        assert_eq!(finishes_round(&mut world, machine, &[&key(0)], true)?, machine != slow, "{machine}");
+    }
+    assert!(world.has_bytes(SECRET.as_bytes())[0]);
+
+    world.inject(Fault::Crash(slow, Crash::Kill))?;
+    world.inject(Fault::Injure(slow, Injury::ReleaseHungPages))?;
+    world.inject(Fault::Restart(slow))?;
+    world.run_for(5 * SECOND)?;
+    assert!(finishes_round(&mut world, slow, &[&key(0)], true)?);
+    assert_eq!(world.has_bytes(SECRET.as_bytes()), [false; 2]);
+    Ok(())
+}
+
+/// Bug 756. Small runs make the build slow.
+#[test]
+fn a_purge_waits_for_the_build_of_a_group_that_has_given_the_leaf_away() -> Result {
+    let (settings, limits) = (
+        Settings { leaf_records: 16, ..Settings::default() },
+        Limits { run_bytes: 1024, ..Limits::default() },
+    );
+    let mut world = World::new(Setup { settings, limits, ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 3600 * SECOND);
+    let (client, machines) = (world.add_client(ClientKind::Smart(world.machines())), world.machines());
+    for batch in 0..200 {
+        let put = |number| Op::Write { id: None, write: Write::Put { key: key(number), value: "v".into() } };
+        for ticket in
+            Vec::from_iter((0..100).map(|n| world.submit(client, put(100 * batch + n), 30 * SECOND)))
+        {
+            world.wait(ticket)?.result.expect("it is served");
+        }
+    }
+    let (scan, entry) = (key(1), index_entry_of(&key(1)).expect("it is a scan"));
+    let holder =
+        |world: &mut World| world.node_at(Level::LEAF, &scan).map(|leaf| leaf.map(|leaf| leaf.fact.group));
+    let from = holder(&mut world)?;
+    let to = world.roster().groups.keys().copied().find(|&it| it >= FIRST_GROUP && Some(it) != from);
+    world.ask(machines[0], &AdminRequest::Set(Setting::ParcelIndex(true)))?;
+    world.run_for(SECOND)?;
+    let wish =
+        Move { level: Level::LEAF, key: scan[..].into(), neighbours: 0, to: to.expect("there are several") };
+    machines.iter().for_each(|&machine| world.tell(machine, &AdminRequest::Move(wish.clone())));
+    world.run_for(SECOND)?;
+    assert_eq!(holder(&mut world)?, to);
+    world.call(client, Op::Write { id: None, write: Write::Delete { key: scan.clone() } }, 30 * SECOND)?;
+
+    for wipes in [false, true] {
+        while world.ask(machines[0], &AdminRequest::Unindex(scan[..].into()))? != Some(AdminReply::Done) {
+            world.run_for(SECOND / 10)?;
+        }
+        for &machine in &machines {
+            assert!(finishes_round(&mut world, machine, &[&scan, &entry], wipes)?);
+        }
+    }
+    world.run_for(60 * SECOND)?;
+    assert_eq!(world.has_bytes(&entry), [false; 2]);
     Ok(())
 }

@@ -115,7 +115,7 @@ impl View {
         let view = View { revision, keys, wants_differences: request.wants_differences, part };
         if view.keys_of(node, point).is_none() {
             let text = format!(
-                "snapshot {id} is too old for these keys: their history was dropped to make room, or was damaged"
+                "snapshot {id} is too old for these keys: their history was dropped to make room or by a purge, or was damaged"
             );
             return refuse(Reason::SnapshotTooOld, text);
         }

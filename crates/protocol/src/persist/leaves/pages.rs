@@ -782,6 +782,20 @@ impl Pages {
         }
     }
 
+    /// Returns the pages that nothing claims, and that no checkpoint has freed yet.
+    pub fn unfreed(&self) -> BTreeSet<PageId> {
+        self.released.lock().expect("no holder panics").iter().copied().collect()
+    }
+
+    /// Whether the disk is reading or writing the page, so that no checkpoint can free it.
+    pub fn is_in_use(&self, id: PageId) -> bool {
+        self.reading.contains_key(&id)
+            || self.stuck.contains_key(&id)
+            || !self.is_stored(id)
+            || self.wanted_parts.contains_key(&id)
+            || self.excerpts.is_wanted(id)
+    }
+
     /// Adds to `write` the pages that were saved since the last one.
     pub fn submit(&mut self, mut write: StoreWrite) -> DiskRequest {
         let mut ids = std::mem::take(&mut self.unsubmitted);
@@ -798,14 +812,7 @@ impl Pages {
         if write.covers.is_some() || planted!(FreePageEarly) {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
-            let is_in_use = |id: &PageId| {
-                self.reading.contains_key(id)
-                    || self.stuck.contains_key(id)
-                    || !self.is_stored(*id)
-                    || self.wanted_parts.contains_key(id)
-                    || self.excerpts.is_wanted(*id)
-            };
-            write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
+            write.free = released.extract_if(.., |id| !self.is_in_use(*id)).collect();
             self.filter_bytes -= write
                 .free
                 .iter()

@@ -104,6 +104,20 @@ impl Stored {
     }
 }
 
+impl Layer {
+    /// Returns what it has within `fences`, which are one of so many `parts` of it.
+    fn part(&self, fences: &Fences, parts: usize) -> Option<Layer> {
+        let keys = self.keys.intersect(fences)?;
+        let records = match &self.records {
+            records if keys == self.keys => records.clone(),
+            Stored::Unsaved(records) => Stored::of(Leaf::new(Arc::new(records.clip(&keys))))?,
+            Stored::Pages(leaf) => Stored::of(leaf.part(&keys, parts))?,
+            Stored::Row(_) => unreachable!("a start claims the pages"),
+        };
+        Some(Layer { keys, records, ..*self })
+    }
+}
+
 impl Past {
     fn of(history: History) -> Past {
         let is_empty = history.expired == Revision::NONE && history.vouchers.is_empty();
@@ -176,16 +190,7 @@ impl Past {
         let Some(history) = self.0.as_ref().filter(|history| !history.layers.is_empty()) else {
             return self.clone();
         };
-        let clip = |layer: &Layer| {
-            let keys = layer.keys.intersect(fences).filter(|_| !planted!(SplitLosesHistory))?;
-            let records = match &layer.records {
-                records if keys == layer.keys => records.clone(),
-                Stored::Unsaved(records) => Stored::of(Leaf::new(Arc::new(records.clip(&keys))))?,
-                Stored::Pages(leaf) => Stored::of(leaf.part(&keys, parts))?,
-                Stored::Row(_) => unreachable!("a start claims the pages"),
-            };
-            Some(Layer { keys, records, ..*layer })
-        };
+        let clip = |layer: &Layer| layer.part(fences, parts).filter(|_| !planted!(SplitLosesHistory));
         let layers = history.layers.iter().filter_map(clip).collect();
         Past::of(History { expired: history.expired, vouchers: history.vouchers.clone(), layers })
     }
@@ -284,6 +289,25 @@ impl<L> Node<L> {
     /// Drops the records that it keeps for snapshots, which can then no longer be read here.
     pub fn forget_past(&mut self) {
         self.ext.past = self.ext.past.forgotten();
+    }
+
+    /// Returns its past less these keys, which can then no longer be read at a snapshot, unless it keeps no records for them.
+    pub fn past_without(&self, keys: &Fences) -> Option<Past> {
+        let past = &self.ext.past;
+        let rest = || self.fences().without(keys);
+        past.layers().iter().any(|layer| layer.keys.overlaps(keys)).then(|| {
+            let vouchers = past.vouchers().iter().flat_map(|voucher| {
+                let parts = rest().filter_map(|rest| voucher.keys.intersect(&rest));
+                parts.map(|keys| Voucher { keys, revisions: voucher.revisions.clone() })
+            });
+            let layers =
+                past.layers().iter().flat_map(|layer| rest().filter_map(|rest| layer.part(&rest, 1)));
+            Past::of(History {
+                expired: past.expired(),
+                vouchers: vouchers.collect(),
+                layers: layers.collect(),
+            })
+        })
     }
 
     /// Must be called when records have expired here, with a revision that no snapshot has yet.
