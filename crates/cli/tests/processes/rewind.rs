@@ -65,3 +65,42 @@ fn a_snapshot_that_lacks_some_of_the_keys_changes_none() {
     cluster.run("rewind 0123456789abcdef --from 17 --to 18 --yes").fails(3, "too old");
     assert_eq!(cluster.run("count").succeeds(), "0\n");
 }
+
+/// Bug 761.
+#[test]
+fn a_rewind_says_which_table_it_has_compared() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create loads --key bytes").succeeds();
+    cluster.run("put --table loads truck-7 loaded").succeeds();
+    let snapshot = cluster.run("snapshot").succeeds();
+    cluster.run("delete --table loads truck-7").succeeds();
+    let plain = cluster.run(&format!("rewind {snapshot} --yes")).stderr;
+    assert!(plain.contains("of the default table") && plain.contains("give --table"), "{plain}");
+    let named =
+        cluster.run(&format!("rewind {snapshot} --table loads")).fails(2, "of the table `loads`").stderr;
+    assert!(!named.contains("give --table"), "{named}");
+}
+
+/// Bug 768. A limit on the size of files stands in for a full disk.
+#[test]
+fn the_file_of_a_rewind_that_ran_out_of_room_can_be_imported() {
+    let cluster = Cluster::up(1, "");
+    let import = |value: &str| {
+        let lines =
+            String::from_iter((0..400).map(|n| format!("17,{},p,{value}\n", 1_790_000_000_000_000u64 + n)));
+        run(&mut cluster.command("import"), &lines).succeeds()
+    };
+    import("old");
+    let snapshot = cluster.run("snapshot").succeeds();
+    import(&"new".repeat(5000));
+    let (file, after) = (cluster.dir().join("saved.json"), cluster.run("scan").succeeds());
+    let rewind = cluster.command(&format!("rewind {snapshot} --yes --revert-writes {}", file.display()));
+    let mut limited = std::process::Command::new("bash");
+    limited.args(["-c", r#"trap '' XFSZ; ulimit -f 5000; exec "$@""#, "bash"]);
+    limited.arg(rewind.get_program()).args(rewind.get_args());
+    limited.envs(rewind.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    run(&mut limited, "").fails(4, "cannot write");
+    assert!(cluster.run("scan").succeeds() != after);
+    cluster.run(&format!("import {}", file.display())).succeeds();
+    assert!(cluster.run("scan").succeeds() == after);
+}

@@ -99,6 +99,8 @@ extension! {
         66 => pub owes_trail: bool,
         /// Its disk has stopped syncing, writing or reading, so its groups could not rely on it.
         88 => pub has_stopped_disk: bool,
+        /// How much a rewind may add to its disk, if that can still keep the history of snapshots.
+        97 => pub room_for_rewind: Option<u64>,
     }
 }
 

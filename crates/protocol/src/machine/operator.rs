@@ -27,6 +27,7 @@ use crate::message::query::{Ask, Origin, Query, Question};
 use crate::ops::index::entry;
 use crate::recovery::RecoveryRequest;
 use crate::replica::Replica;
+use crate::replica::leaves::history_room;
 use crate::roster::{Change, Hold, Place, is_roster_group};
 use crate::routing::Owner;
 
@@ -449,6 +450,7 @@ impl Machine {
                 awaits_enrolment: self.awaits_enrolment(),
                 is_suspect: self.is_suspect_elector(),
                 trail_passed_over: self.audit_spread.passed_over().to_vec(),
+                room_for_rewind: history_room::spare_bytes(&self.env).filter(|_| !self.env.health.disk_full),
                 has_stopped_disk: self.env.health.has_stopped_disk(),
                 awaits_trail: self.audit_spread.is_catching_up(&self.env.storage),
                 owes_trail: self

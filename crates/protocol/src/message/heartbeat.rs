@@ -73,6 +73,8 @@ extension! {
         94 => pub needs_pause: bool,
         /// Clients' requests wait for its machine's thread. It needs format 11.
         96 => pub is_queueing: bool,
+        /// Its machine is [about to drop](crate::replica::leaves::history_room) the history of snapshots. It needs format 11.
+        97 => pub is_history_at_risk: bool,
         /// How often its log has gone on by an operator's word, or zero if it has lost data.
         99 => pub leaps_logged: u64,
     }

@@ -47,6 +47,7 @@ mod restarts;
 mod retention;
 mod returns;
 mod revisions;
+mod rewinds;
 mod roster_proof;
 mod salvage;
 mod seeds;

@@ -1,6 +1,7 @@
 //! Scrubbing, repairing, recounting and compacting leaves.
 
 pub(crate) mod compaction;
+pub(crate) mod history_room;
 pub(super) mod past_sweep;
 mod recount;
 pub(crate) mod repair;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Level, Revision};
 
+use super::history_room;
 use crate::env::Env;
 use crate::persist::Unread;
 use crate::state::{GroupState, NodeKey, Pin};
@@ -55,7 +56,7 @@ impl PastSweep {
         if state.nodes.with_past().is_empty() {
             return;
         }
-        let is_short = env.health.disk_full || env.storage.cache.metadata(&env.limits).is_near_limit();
+        let is_short = history_room::is_used_up(env);
         let looks = match std::mem::take(&mut self.has_found_work) {
             _ if is_short => HURRIED_LOOKS_A_TICK,
             true => LOOKS_A_TICK,

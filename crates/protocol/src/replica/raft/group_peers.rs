@@ -11,6 +11,7 @@ use crate::env::{Context, Env, Network};
 use crate::message::heartbeat::{RejoinPhase, ReplicaHeartbeat, ReplicaHeartbeatExt};
 use crate::persist::SWAMPED;
 use crate::replica::Core;
+use crate::replica::leaves::history_room;
 use crate::replica::overload::background;
 use crate::{ClockReading, Index, MachineId, Retention, Time};
 
@@ -64,6 +65,8 @@ impl ReplicaHeartbeat {
                 needs_pause: background::needs_pause(env),
                 is_queueing: env.format() >= crate::Format::V11
                     && env.load.gauge.is_queueing(env.now, &env.limits),
+                is_history_at_risk: env.format() >= crate::Format::V11
+                    && history_room::is_nearly_used_up(env),
                 ..Default::default()
             },
         }
@@ -144,6 +147,11 @@ impl GroupPeers {
     /// Whether some mate that is in touch has a full disk.
     pub fn is_any_full(&self, env: &Network) -> bool {
         self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.disk_full)
+    }
+
+    /// Whether some mate that is in touch is about to drop the history of snapshots.
+    pub fn is_any_history_at_risk(&self, env: &Network) -> bool {
+        self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.ext.is_history_at_risk)
     }
 
     /// Whether some mate with a sound disk needs a pause in sealing.

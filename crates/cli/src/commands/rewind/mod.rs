@@ -1,21 +1,24 @@
 //! `rightlink rewind`
 
-use std::fs::File;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+mod room;
+mod saved;
+
+use std::path::PathBuf;
 
 use bytes::Bytes;
-use rightlink_client::{Client, Condition, Difference, Error, Pages, Scan, ScanRange, SnapshotId};
+use rightlink_client::{
+    Client, Condition, Difference, Error, FailureKind, Pages, Scan, ScanRange, SnapshotId,
+};
 use rightlink_tree::{Fences, Rows};
 
+use self::room::Demand;
+use self::saved::Saved;
 use crate::bulk::{self, Fate};
 use crate::confirm::Consent;
 use crate::failure::{Exit, Failure, Result};
 use crate::notation::{InTable, Notation};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
-use crate::record;
 use crate::target::Target;
 use crate::time_unit::TimeUnit;
 
@@ -77,15 +80,19 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was changed."));
     }
     let rewind = Rewind { client: target.client().await?, snapshot, keys, notation };
-    let changed = rewind.preview().await?;
+    let (changed, demand) = rewind.preview(revert_writes.is_some()).await?;
     let [deleted, written] = [changed.deleted, changed.written].map(|records| count(records, "record"));
     let fate = revert_writes
         .as_ref()
         .map_or("will stay".into(), |path| format!("will be saved in {} and then reverted", path.display()));
     note(format!(
-        "Since the snapshot, in {}:\n  {deleted} deleted, which will be brought back\n  {written} written, which {fate}",
-        notation.show_range(&rewind.keys)
+        "Since the snapshot, in {} of {}:\n  {deleted} deleted, which will be brought back\n  {written} written, which {fate}",
+        notation.show_range(&rewind.keys),
+        target.describe_table()
     ));
+    if !table.is_given() && rewind.client.tables().await.is_ok_and(|tables| !tables.is_empty()) {
+        note("The other tables were not compared. To rewind one, give --table.");
+    }
     if changed.deleted == 0 && (changed.written == 0 || revert_writes.is_none()) {
         return output::line("There is nothing to rewind.");
     }
@@ -94,6 +101,9 @@ pub async fn run(target: &Target, args: Args) -> Result {
         note(
             "That undoes the deletes of an atomic write and not its puts, so what has moved will be in both places.",
         );
+    }
+    if let Some(objection) = demand.objection(target).await? {
+        return Err(rewind.lack_of_room(&objection).and("Nothing was changed."));
     }
     consent.require()?;
 
@@ -138,21 +148,44 @@ impl Rewind {
         self.client.differences(self.snapshot, ScanRange { from, to, ..ScanRange::default() })
     }
 
+    async fn next_page(&self, pages: &mut Pages) -> Result<Option<Rows>> {
+        pages.next_page().await.map_err(|stopped| match stopped.error {
+            Error::Refused { kind: Some(FailureKind::DiskFull), reason } => {
+                self.lack_of_room(&format!("{}.", &*reason))
+            }
+            error => error.into(),
+        })
+    }
+
+    fn lack_of_room(&self, problem: &str) -> Failure {
+        let id = self.snapshot;
+        Exit::Refused.because(format!(
+            "refused: {problem}\nThe snapshot can still be read. Free some space, add machines, or rewind fewer keys. Or save the \
+             records with `rightlink scan --snapshot {id} --json > FILE` and the same --table, --from and --to, make room with \
+             `rightlink snapshot release {id}`, and run `rightlink import FILE`, which overwrites what its keys have by then."
+        ))
+    }
+
     /// It reads all that the rewind will, so a snapshot that lacks some of the keys changes none.
-    async fn preview(&self) -> Result<Changed> {
-        let (mut pages, mut changed) = (self.differences(), Changed::default());
+    async fn preview(&self, reverts_writes: bool) -> Result<(Changed, Demand)> {
+        let (mut pages, mut changed, mut demand) =
+            (self.differences(), Changed::default(), Demand::default());
         let progress = Progress::begin("Comparing with the snapshot", None);
-        while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
-            differing(&rows)?.iter().for_each(|(_, difference)| changed.add(difference));
+        while let Some(rows) = self.next_page(&mut pages).await? {
+            let differences = differing(&rows)?;
+            differences.iter().for_each(|(_, difference)| changed.add(difference));
+            let undone = differences.iter().filter(|(_, it)| reverts_writes || it.now.is_none());
+            let puts = Vec::from_iter(undone.filter_map(|&(key, it)| Some((key, it.then?))));
+            demand.add(&puts, &self.client).await;
             progress.advance(0, rows.len() as u64);
         }
-        Ok(changed)
+        Ok((changed, demand))
     }
 
     /// It reverts writes only if there is a place to save them.
     async fn undo_all(&self, mut saved: Option<&mut Saved>, tally: &mut Tally) -> Result {
         let (mut pages, progress) = (self.differences(), Progress::begin("Rewinding", None));
-        while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
+        while let Some(rows) = self.next_page(&mut pages).await? {
             let mut differences = differing(&rows)?;
             match &mut saved {
                 Some(saved) => saved.add(&differences, self.notation)?,
@@ -196,37 +229,5 @@ impl Rewind {
 impl Changed {
     fn add(&mut self, difference: &Difference<'_>) {
         *(if difference.now.is_some() { &mut self.written } else { &mut self.deleted }) += 1;
-    }
-}
-
-/// The records that are reverted, as `scan --json` prints them.
-struct Saved {
-    file: File,
-    path: PathBuf,
-}
-
-impl Saved {
-    fn create(path: &Path) -> Result<Saved> {
-        let create = || {
-            let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-            File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all().map(|()| file)
-        };
-        let problem = |error| format!("cannot create {}: {error}. Nothing was changed.", path.display());
-        let file = create().map_err(|error: std::io::Error| Exit::BadInput.because(problem(error)))?;
-        Ok(Saved { file, path: path.into() })
-    }
-
-    /// Returns once the present records of these keys are on the disk.
-    fn add(&mut self, differences: &[(&[u8], Difference<'_>)], notation: Notation) -> Result {
-        let mut lines = String::new();
-        for (key, (value, _)) in differences.iter().filter_map(|(key, it)| Some((key, it.now?))) {
-            record::write_json(&mut lines, key, value, None, notation);
-        }
-        if lines.is_empty() {
-            return Ok(());
-        }
-        let written = self.file.write_all(lines.as_bytes()).and_then(|()| self.file.sync_data());
-        written
-            .map_err(|error| Exit::Refused.because(format!("cannot write {}: {error}.", self.path.display())))
     }
 }
