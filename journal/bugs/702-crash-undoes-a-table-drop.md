@@ -14,7 +14,7 @@ A machine logged a new roster at once only for revocations, formats and removals
 
 ## Fix
 
-A machine logs a roster that changes the tables or the parcel index. The command asks by `RosterFor`, which is answered only once that batch is synced. The groups' own logs have the drop too (bug [701](701-put-into-a-dropped-table.md)).
+A machine logs a roster that changes the tables or the parcel index. The command asks by `RosterFor`, which is answered only once that batch is synced. That request needs format 11. At first it was sent from format 10 on, and a run beside `d796e2ab` showed that no old machine then counted as having confirmed a drop. The groups' own logs have the drop too (bug [701](701-put-into-a-dropped-table.md)).
 
 ## Cost
 

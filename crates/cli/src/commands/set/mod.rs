@@ -169,7 +169,7 @@ pub(super) async fn until_heard(
     let (deadline, mut unaware) = (Instant::now() + timeout, machines.to_vec());
     let request = match setting {
         // A machine answers this one only once its tables are on its disk. No machine has the number zero.
-        Setting::Table(..) | Setting::ParcelIndex(_) if before.format() >= Format::V10 => {
+        Setting::Table(..) | Setting::ParcelIndex(_) if before.format() >= Format::V11 => {
             AdminRequest::RosterFor(MachineId(0))
         }
         _ => AdminRequest::Roster,
