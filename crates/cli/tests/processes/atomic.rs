@@ -198,6 +198,6 @@ async fn a_point_that_may_have_a_part_of_a_write_is_finished_or_restored_only_on
     cluster.local.kill(&cluster.move_leaf_apart(&apart).await).unwrap();
     backup("--incremental --timeout 300ms").fails(3, "cannot be read");
     let refusal = restore("").0.fails(2, "add --partial").stderr;
-    let earlier = refusal.split_once("none is ").unwrap().1.trim().trim_end_matches('.');
+    let earlier = refusal.split_once("none is ").unwrap().1.lines().next().unwrap().trim_end_matches('.');
     assert_eq!([restore(earlier).1, restore("--partial").1], ["2\n", "3\n"]);
 }
