@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A fork of a cluster that was not finalized still needs `upgrade finalize`.
 
 **Test.** `a_cluster_that_loses_half_its_machines_before_its_upgrade_is_finalized_forks`.
+
+The simulator gave a machine that entered a fork the format of the new roster, which now unsealed a directory, and seed 47 of `--kind index` failed. The server only renames the data folder, so the simulator now keeps the higher format.

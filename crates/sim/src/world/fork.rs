@@ -113,7 +113,8 @@ impl World {
     pub(super) fn enter_next_cluster(&mut self, id: MachineId) -> Result<(), Violation> {
         let Some(roster) = self.machine(id).and_then(Machine::next_roster).cloned() else { return Ok(()) };
         self.inject(Fault::Crash(id, Crash::Kill))?;
-        self.host(id).disk.image.format = roster.format();
+        // A directory that an unfinished upgrade has sealed stays so.
+        self.host(id).disk.image.format = self.directory_format(id).max(roster.format());
         self.host(id).disk.image.roster = roster;
         self.inject(Fault::Restart(id))
     }
