@@ -15,3 +15,5 @@ Status: fixed.
 **Cost.** One or two more checkpoints in each round. A purge in a table waits for a large table that has just been dropped, and ends a snapshot's view of dropped tables.
 
 **Test.** `purges::a_purge_does_not_end_while_a_read_of_an_old_page_hangs` in the simulator, and `purge::a_purge_reaches_what_a_snapshot_keeps_of_a_dropped_table_and_spares_its_neighbours` on processes.
+
+**In a backup.** An independent test of backups found the value in a continued backup after the purge, an increment and a prune, if it had expired in a table that was then dropped. No delete can name a dropped table's keys, so the backup kept it for good. A prune now leaves out the keys of the tables that its last link's catalogue has dropped, which costs a read of the parts that overlap them. `backup_tables::a_prune_removes_what_had_expired_in_a_table_that_was_dropped` shows it.
