@@ -39,7 +39,9 @@ fn advice(kind: Option<FailureKind>, reason: Reason) -> &'static str {
         }
         Some(FailureKind::Invalid) => "See `rightlink upgrade status`.",
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
-        None => "Check the addresses, any certificate, and that the machines are running.",
+        None => {
+            "Check the addresses, any certificate, and that the machines are running. If they are only slow, allow a longer timeout."
+        }
     }
 }
 

@@ -28,7 +28,7 @@ class NoSuchTable(Invalid):
 
 
 class SnapshotTooOld(Invalid):
-    """The snapshot has run out or been released, or its history was dropped to make room. Open another."""
+    """The snapshot has run out or been released, or its history was purged or dropped to make room. Open another."""
 
 
 class SnapshotGap(Invalid):

@@ -322,10 +322,15 @@ fn missing_voters(serving: &[&Group]) -> Option<String> {
 
 fn members_out_of_touch(census: &Census) -> impl Iterator<Item = String> {
     let machines = census.out_of_touch().into_iter();
-    machines.filter(|&(machine, _)| !upgrade::is_left_behind(census, machine)).map(|(machine, groups)| {
+    let revoked = if census.roster.revoked.is_empty() {
+        ""
+    } else {
+        " It would also be so if its certificate were among the revoked ones."
+    };
+    machines.filter(|&(machine, _)| !upgrade::is_left_behind(census, machine)).map(move |(machine, groups)| {
         format!(
             "{} answers here, but is out of touch with other members of {} ({}). Nothing is lost, but another failure \
-             there may stop a range. Check its disk and its links to them, and stop none of the others.",
+             there may stop a range. Check its disk and its links to them, and stop none of the others.{revoked}",
             census.address(machine),
             count(groups.len(), "group"),
             list(&groups)

@@ -99,6 +99,11 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
         }
         Action::Issue { name, role, host, valid_for } => {
             let life = valid_for.unwrap_or(Authority::USUAL_LIFE);
+            if role.to_string().contains("/*=") {
+                note(
+                    "A prefix that ends with a slash fits only a table of bytes. For a depot or a series elsewhere, write TABLE/17=RIGHT.",
+                );
+            }
             let act = Announcement::IssueCertificate { name: name.clone(), role: role.to_string() };
             let path = Authority::open(&dir)?.issue(&Identity { name, role }, &host, life)?;
             announce(target, act).await;

@@ -53,6 +53,8 @@ const UNREPORTED: &str = "the cluster does not say why records have gone. Upgrad
 pub struct Added {
     pub records: u64,
     pub bytes: u64,
+    /// Some keys or ranges were emptied.
+    pub has_deletes: bool,
 }
 
 /// How a pass ended.
@@ -420,6 +422,7 @@ impl<'a> Linker<'a> {
         }
         (self.is_outdated, self.has_missed_expired, self.is_continued) = (false, false, true);
         crate::vigil::note_progress();
+        self.added.has_deletes |= !self.tip.link.replaced.is_empty();
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
         Ok(None)

@@ -144,7 +144,8 @@ pub fn run(target: &Target, args: Args) -> Result {
     reporter.require_files()?;
     reporter.report(&linker.fleet);
     let (records, bytes) = (count(added.records, "record"), HumanBytes(added.bytes));
-    output::line(format!("Added {records} ({bytes}) to the {}. {}", linker.origin(), linker.claim()))
+    let deletes = if added.has_deletes { " and the deletes" } else { "" };
+    output::line(format!("Added {records} ({bytes}){deletes} to the {}. {}", linker.origin(), linker.claim()))
 }
 
 /// Returns what to say of a backup that is whole and sound.
