@@ -81,12 +81,7 @@ impl Head {
             None => (only_separator(&lines[first..]).map_err(|problem| (first, problem))?, 0),
         };
         let start = first.max(title_lines);
-        let row = lines.get(start).and_then(|line| cells(line, separator).ok()).unwrap_or_default();
-        if row.iter().any(|cell| cell.text.trim().eq_ignore_ascii_case("value")) {
-            let problem =
-                "this may be a header or a record. Begin the file with a header that names `key` and `value`";
-            return Err((start, problem.into()));
-        }
+        check_bare(&lines[start..], separator).map_err(|problem| (start, problem))?;
         Ok(Head { separator, title_lines, header: None })
     }
 
@@ -105,6 +100,36 @@ impl Head {
     fn has(&self, role: Role, form: KeyForm) -> bool {
         self.header.iter().flatten().any(|name| role_of_column(name, form) == role)
     }
+}
+
+/// Fails if these keys and values, which have no header, may begin with a title or another header, or may be padded.
+fn check_bare(lines: &[&str], separator: char) -> Result<(), String> {
+    let rows = Vec::from_iter(
+        lines
+            .iter()
+            .map_while(|line| cells(line, separator).ok())
+            .filter(|row| !row.iter().all(Cell::is_blank)),
+    );
+    let Some(first) = rows.first() else { return Ok(()) };
+    let is_full = |row: &Vec<Cell>| row.iter().filter(|cell| !cell.is_blank()).count() > 1;
+    let is_padded =
+        |row: &Vec<Cell>| row.get(1).is_some_and(|value| value.is_quoted || value.text.starts_with(' '));
+    let separator = separator.escape_default();
+    let doubt = if first.iter().any(|cell| cell.text.trim().eq_ignore_ascii_case("value")) {
+        "this may be a header or a record"
+    } else if !is_full(first) && 2 * rows.iter().filter(|row| is_full(row)).count() >= rows.len() {
+        "this may be a title or a record"
+    } else if rows.iter().all(is_padded) && rows.iter().any(|row| !row[1].is_quoted) {
+        return Err(format!(
+            "the blank before each value may be part of it or not. Begin the file with `key{separator}value` if it is, and with \
+             `key{separator} value` if not"
+        ));
+    } else {
+        return Ok(());
+    };
+    Err(format!(
+        "{doubt}. Put the header `key{separator}value` just before the first record, in place of any other"
+    ))
 }
 
 /// Reads a spreadsheet's line such as `sep=;`.

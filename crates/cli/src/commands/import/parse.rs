@@ -27,7 +27,8 @@ CSV as `scan --csv` prints it, or with commas, semicolons, tabs or bars. The hea
 another order. A time is RFC 3339 or microseconds:
   depot,time,parcel,value
   17,2027-01-01T00:00:00Z,1Z9,belt 4
-A timed table has series and id in place of depot and parcel. A table of bytes has only key and value.";
+A timed table has series and id in place of depot and parcel. A table of bytes has only key and value, in which a backslash is \
+no escape.";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Line {

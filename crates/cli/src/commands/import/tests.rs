@@ -582,6 +582,8 @@ fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
         ("a;b;3,5", "line 1: both `,` and `;`"),
         ("Loads, January\na|Meier, Anna\nb|Okafor, Ben", "line 1: both `,` and `|`"),
         ("Loads, January\nvalue,key\n1,a", "line 1: this may be a title or a record"),
+        ("Loads of January,\n,\na,1\nb,2", "line 1: this may be a title or a record"),
+        ("a, 1\nb, \"2,5\"", "line 1: the blank before each value"),
         ("name,value\na,1", "line 1: this may be a header or a record"),
         ("key,value\na,1\nKEY,Value", "line 3: this may be a header or a record"),
         ("key,value\na,1\nvalue,key\n2,b", "line 3: this may be a header or a record"),
