@@ -322,7 +322,7 @@ fn missing_voters(serving: &[&Group]) -> Option<String> {
 
 fn members_out_of_touch(census: &Census) -> impl Iterator<Item = String> {
     let machines = census.out_of_touch().into_iter();
-    let revoked = if census.roster.revoked.is_empty() {
+    let revoked = if census.roster.settings.revoked.is_empty() {
         ""
     } else {
         " It would also be so if its certificate were among the revoked ones."

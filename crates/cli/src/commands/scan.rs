@@ -1,6 +1,6 @@
 //! `rightlink scan`
 
-use rightlink_client::{Client, Rows, ScanError, ScanRange, Selection};
+use rightlink_client::{Client, Error, FailureKind, Reason, Rows, ScanError, ScanRange, Selection};
 
 use crate::failure::{Failure, Result};
 use crate::notation::{InTable, Notation};
@@ -104,6 +104,8 @@ fn incomplete(ScanError { error, rest }: ScanError, notation: Notation, can_resu
     let limit = rest.limit.map_or(String::new(), |rows| format!("--limit {rows} "));
     let advice = match rest.cursor().filter(|cursor| can_resume && !cursor.is_empty()) {
         _ if error.is_beyond_snapshot() => "The rest cannot be read at this snapshot.".into(),
+        _ if error.why() == Reason::NoSuchTable => "The rest has gone with its table.".into(),
+        _ if matches!(error, Error::Refused { kind: Some(FailureKind::Denied), .. }) => return error.into(),
         Some(cursor) => {
             let flag = if rest.reverse { "--to" } else { "--from" };
             format!("Resume with {limit}{flag} '{}'.", notation.show_bound(cursor))

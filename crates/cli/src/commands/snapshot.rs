@@ -188,7 +188,7 @@ fn print(all: &[OpenSnapshot], names: &TableNames, json: bool) -> Result {
 fn as_json(OpenSnapshot { snapshot, time_left }: &OpenSnapshot, range: impl Fn(&Fences) -> Value) -> String {
     let line = json!({
         "snapshot": snapshot.id.to_string(),
-        "revision": snapshot.revision.0,
+        "revision": snapshot.revision.to_string(),
         "opened": opened_at(snapshot.opened_at),
         "seconds_left": time_left.as_secs(),
         "keys": range(&snapshot.keys),

@@ -215,7 +215,7 @@ impl Atomic {
         for Step { key, action, condition } in self.steps() {
             let problem = match (action, condition) {
                 _ if partition_of(key) != Some(partition) => &format!(
-                    "is not in the partition of {}. The keys of an atomic write must agree up to their first slash",
+                    "is not in the partition of {}. The keys of an atomic write must agree up to their first slash, or have one series",
                     show(&self.first_key)
                 ),
                 _ if previous == Some(key) => "is named twice",
