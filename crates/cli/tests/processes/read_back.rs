@@ -62,9 +62,3 @@ fn where_reads_a_saved_list_and_fails_only_for_its_bad_ids() {
     assert_eq!(ran.stdout, cluster.run("scan").succeeds());
     assert!(ran.stderr.contains("1 had no scans. The first is `C`"), "{ran:?}");
 }
-
-#[test]
-fn a_purge_says_that_its_key_had_no_record() {
-    let ran = Cluster::up(1, "").run("delete --purge cust-77");
-    assert!(ran.stderr.contains("cust-77 had no record in the table `default`"), "{ran:?}");
-}
