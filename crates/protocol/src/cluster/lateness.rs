@@ -72,6 +72,10 @@ impl Lateness {
         self.slack -= self.slack / FADE_DIVISOR;
     }
 
+    pub fn forget_delays(&mut self) {
+        self.slack = Duration::ZERO;
+    }
+
     /// Converts the present time to a clock that has stood still whenever the process was overdue.
     pub fn running_time(&self, now: Time) -> Time {
         let time = Time::from_micros(now.as_micros().saturating_sub(self.lost.as_micros() as u64));

@@ -556,7 +556,8 @@ impl Machine {
         env.counters.pages_damaged += env.storage.pages.give_up_stuck_reads();
         env.storage.pages.test_failing_disk(env.now);
         let disk = DiskProgress::measure(Checkpoints::is_falling_behind(env), env);
-        if env.net.health.tick(env.now, disk, &env.net.peers) | Health::examine(env) {
+        let is_catching_up = self.replicas.iter().any(|replica| replica.is_far_behind(env.now));
+        if env.net.health.tick(env.now, disk, is_catching_up, &mut env.net.peers) | Health::examine(env) {
             env.counters.probations += 1;
             env.moments |= Moment::ProbationBegun;
         }

@@ -20,6 +20,11 @@ const RUN_BYTES_SHOWN: usize = 16 << 10;
 const TERMS_SHOWN: usize = 16;
 
 impl Replica {
+    /// Whether it is copying its group, or has much of the log still to apply.
+    pub fn is_far_behind(&self, now: crate::Time) -> bool {
+        self.intake.is_copying() || self.core.mates.are_far_ahead(&self.core, now)
+    }
+
     /// Describes the replica for operators.
     pub fn status(&self, env: &Env) -> ReplicaStatus {
         let Core { consensus, state, .. } = &self.core;
@@ -67,7 +72,7 @@ impl Replica {
             served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
             leaving,
             has_unapplied: self.has_unapplied(),
-            is_far_behind: self.intake.is_copying() || self.core.mates.are_far_ahead(&self.core, env.now),
+            is_far_behind: self.is_far_behind(env.now),
             damaged_pages: self.mender.damaged() as u64,
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.load.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),

@@ -318,6 +318,15 @@ fn links_that_are_all_thin_keep_nobody_on_probation() -> Result<(), Violation> {
     assert!(depot.status(paused).probation.is_some());
     depot.work(13 * SECOND)?;
     assert_eq!(depot.leader(), paused);
+
+    // Only a whole term ends with an exam.
+    depot.world.inject(Fault::Delay(paused, 100 * MILLISECOND))?;
+    depot.work(SECOND)?;
+    depot.world.inject(Fault::Delay(paused, Duration::ZERO))?;
+    depot.work(SECOND)?;
+    assert_eq!(depot.status(paused).counters.probations, 1);
+    depot.work(13 * SECOND)?;
+    assert_eq!(depot.leader(), paused);
     Ok(())
 }
 
@@ -457,4 +466,88 @@ fn nobody_is_blamed_for_falling_silent_in_a_group_that_it_has_left() -> Result<(
     let running = machines.into_iter().filter_map(|id| depot.world.machine(id));
     assert_eq!(running.map(|machine| machine.status().counters.probations).sum::<u64>(), 0);
     Ok(())
+}
+
+fn probations(world: &World) -> u64 {
+    world.machines().into_iter().map(|id| world.machine(id).unwrap().status().counters.probations).sum()
+}
+
+/// Has a machine be away for so many seconds, by a pause or by a cut.
+fn be_away(depot: &mut Depot, machine: MachineId, is_cut: bool, seconds: u32) -> Result<(), Violation> {
+    let others = depot.world.machines().into_iter().filter(|&id| id != machine).map(Party::Machine).collect();
+    let cut = Fault::Cut(vec![Party::Machine(machine)], others);
+    depot.world.inject(if is_cut { cut } else { Fault::Pause(machine) })?;
+    depot.work(seconds * SECOND)?;
+    if is_cut {
+        depot.world.heal();
+        return Ok(());
+    }
+    depot.world.inject(Fault::Resume(machine))
+}
+
+/// Bug 797.
+#[test]
+fn a_sound_machine_leads_again_within_five_seconds_of_each_return() {
+    sweep(0..12, |seed| {
+        let mut depot = Depot::new(Setup { seed, machines: [3, 9][seed as usize % 2], ..Setup::default() })?;
+        let away = depot.leader();
+        for _ in 0..2 {
+            be_away(&mut depot, away, seed % 4 > 1, [1, 2, 6][seed as usize / 4])?;
+            depot.work(SECOND)?;
+            assert!(matches!(depot.status(away).probation, None | Some((Symptom::Unresponsive, _))));
+            depot.work(4 * SECOND)?;
+            assert_eq!(depot.leader(), away);
+        }
+        assert_eq!(probations(&depot.world), 0);
+        Ok(())
+    })
+}
+
+#[test]
+fn a_machine_that_is_often_away_serves_a_term() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup::default())?;
+    let away = depot.leader();
+    for terms in [0, 0, 1] {
+        be_away(&mut depot, away, false, 1)?;
+        depot.work(9 * SECOND)?;
+        assert_eq!((probations(&depot.world), depot.leader() == away), (terms, terms == 0));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_machine_that_returns_and_stays_slow_serves_a_term() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup::default())?;
+    let away = depot.leader();
+    be_away(&mut depot, away, false, 2)?;
+    depot.world.inject(Fault::Delay(away, 100 * MILLISECOND))?;
+    depot.work(8 * SECOND)?;
+    assert!(probations(&depot.world) == 1 && !depot.leads_anything(away));
+    Ok(())
+}
+
+/// Bug 797. Busy leads do not go home, so this takes the planner.
+#[test]
+fn a_machine_that_returns_under_load_takes_a_share_of_it() {
+    sweep(0..4, |seed| {
+        let limits = Limits { batch_rate: 100.0, ..Limits::default() };
+        let mut world =
+            World::new(Setup { seed, limits, costs: Some(Costs::on_cores(3)), ..Setup::default() });
+        world.await_groups()?;
+        let mut load = Load::new(&mut world, 4);
+        load.offer(&mut world, 1500, 10 * SECOND)?;
+        let away = busiest_leader(&world);
+        world.inject(Fault::Pause(away))?;
+        load.offer(&mut world, 1500, 5 * SECOND)?;
+        world.inject(Fault::Resume(away))?;
+        load.offer(&mut world, 1500, 6 * SECOND)?;
+        let served = |world: &World| {
+            let counters = world.machine(away).unwrap().status().counters;
+            counters.reads + counters.writes
+        };
+        let before = served(&world);
+        assert_eq!(load.offer(&mut world, 1500, SECOND)?.failed, 0);
+        assert!(served(&world) - before > 150, "it served {} of 1500", served(&world) - before);
+        Ok(())
+    })
 }

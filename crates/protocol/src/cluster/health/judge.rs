@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::clock_rate::ClockRate;
+use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
 use crate::cluster::peers::Peers;
 use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
 use crate::{MachineId, Time};
@@ -52,6 +53,8 @@ const BUSY: f32 = 0.5;
 pub const TURNS_EXCUSED: u32 = 3;
 /// One accuser is not enough, since the fault may lie in the link between the two.
 const FEWEST_ACCUSERS: usize = 2;
+/// A peer that has echoed nothing for this long was out of reach. A shorter silence is not enough for an accusation.
+const ABSENCE: Duration = Duration::from_millis(450);
 /// A peer is forgotten once this machine has sent it no heartbeat for this long, since they no longer share a group.
 const FORGET_AFTER: Duration = Duration::from_secs(2);
 
@@ -94,6 +97,8 @@ struct Peer {
     /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
     to_echo: Option<(Time, Time)>,
     round_trip: Duration,
+    /// From when it has been away, unless it echoes another heartbeat.
+    absent_at: Time,
     /// The running time since it last echoed a heartbeat.
     unanswered_for: Duration,
     clock_rate: ClockRate,
@@ -137,8 +142,8 @@ impl Judge {
         vitals
     }
 
-    /// Takes in what a heartbeat from `from` carried.
-    pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) {
+    /// Takes in what a heartbeat from `from` carried. Returns whether that is its first answer after an absence.
+    pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) -> bool {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
         (peer.report, peer.finds_me_lossy) = (vitals.report, vitals.ext.finds_you_lossy);
         // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
@@ -153,6 +158,8 @@ impl Judge {
             let held = peer.clock_rate.to_local(Duration::from_micros(held));
             peer.round_trip = now - (Time::from_micros(echoed) + held);
         }
+        let patience = if vitals.ext.is_quiescent { QUIESCENT_SLOWDOWN * ABSENCE } else { ABSENCE };
+        vitals.echo.is_some() && now >= std::mem::replace(&mut peer.absent_at, now + patience)
     }
 
     /// Drops all that was measured of `peer`.

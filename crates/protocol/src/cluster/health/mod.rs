@@ -9,6 +9,7 @@
 //! | [`disk`] | measures how long work waits for this machine's disk, and notices when the disk has failed |
 //! | [`judge`] | times each peer, accuses one that stands out from the others, and counts the accusations against this machine |
 //! | [`loss`] | finds the one peer whose link loses packets |
+//! | [`absence`] | excuses it while it catches up after a pause or a cut |
 //! | [`probation`] | keeps it from leading for a while after each conviction |
 //! | [`exam`] | tries its link and its disk before that ends |
 //! | [`suspicion`] | has it try its link at once, if all its round trips have grown |
@@ -16,6 +17,7 @@
 //! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
 //! replaced. No answer to a client depends on it.
 
+mod absence;
 mod clock_rate;
 mod disk;
 mod exam;
@@ -26,6 +28,7 @@ mod suspicion;
 
 use std::time::Duration;
 
+use self::absence::Absence;
 pub use self::disk::DiskProgress;
 use self::disk::{Company, DiskMonitor};
 use self::exam::Exam;
@@ -69,6 +72,7 @@ pub struct Health {
     cpu: CpuUse,
     judge: Judge,
     losses: Losses,
+    absence: Absence,
     probation: Probation,
     suspicion: Suspicion,
     exam: Option<Exam>,
@@ -119,8 +123,9 @@ impl Health {
     /// a term has begun.
     pub fn examine(env: &mut Env) -> bool {
         let exam = env.health.exam.take();
-        match env.health.probation(env.now) {
+        match env.health.probation.remaining(env.now) {
             _ if env.format() < Format::V10 => {}
+            None if env.health.absence.remaining(env.now).is_some() => {}
             None => return Health::examine_on_suspicion(exam, env),
             Some((_, remaining)) if remaining <= EXAM.0 => {
                 Health::examine_before_release(exam, remaining, env)
@@ -166,7 +171,9 @@ impl Health {
 
     /// Takes in what a heartbeat from `peer` carried.
     pub fn handle_vitals(&mut self, peer: MachineId, vitals: MachineHeartbeat, now: Time) {
-        self.judge.handle_vitals(peer, vitals, now);
+        if self.judge.handle_vitals(peer, vitals, now) {
+            self.absence.handle_return(now);
+        }
         self.losses.weigh(peer, vitals.ext.segments);
     }
 
@@ -176,7 +183,17 @@ impl Health {
     }
 
     /// Judges the peers and this machine afresh. Returns whether a term of probation has just begun.
-    pub fn tick(&mut self, now: Time, disk: DiskProgress, detector: &Peers) -> bool {
+    pub fn tick(
+        &mut self,
+        now: Time,
+        disk: DiskProgress,
+        is_catching_up: bool,
+        detector: &mut Peers,
+    ) -> bool {
+        if self.absence.tick(now, is_catching_up) {
+            // It would be given no lead for as long as it named the delays of its pause.
+            detector.lateness.forget_delays();
+        }
         self.disk.tick(now, disk);
         let delays = self.judge.disk_delays(now, detector).map(|(_, delay)| delay);
         let two_longest = delays.fold([Duration::ZERO; 2], |[second, first], delay| {
@@ -190,7 +207,13 @@ impl Health {
             true => Some(Symptom::LosesPackets),
             false => self.judge.is_convicted(now, detector).then(|| self.likeliest_cause()),
         };
-        self.fault().or(self.slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
+        // The habit of a machine that is away too often is its only proven fault.
+        if self.slowness.is_some() && self.absence.is_settling(now) {
+            self.slowness = Some(Symptom::Unresponsive);
+        }
+        let fault = self.fault().filter(|&it| it != Symptom::HungDisk || !self.absence.has_just_resumed(now));
+        let slowness = self.slowness.filter(|_| !(self.absence.is_settling(now) && self.absence.hold(now)));
+        fault.or(slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
     }
 
     /// How well this machine can lead.
@@ -201,7 +224,7 @@ impl Health {
             Condition::Faulty
         } else if self.slowness.is_some() {
             Condition::Slow
-        } else if self.probation.remaining(now).is_some() {
+        } else if self.probation(now).is_some() {
             Condition::OnProbation
         } else {
             Condition::Fit
@@ -250,7 +273,7 @@ impl Health {
 
     /// Why the machine is on probation, and for how much longer if the symptom does not return.
     pub fn probation(&self, now: Time) -> Option<(Symptom, Duration)> {
-        self.probation.remaining(now)
+        self.probation.remaining(now).or_else(|| Some((Symptom::Unresponsive, self.absence.remaining(now)?)))
     }
 
     /// A failure of the disk. It takes no peer to confirm one.
