@@ -205,11 +205,22 @@ extension! {
         51 => pub awaited_witnesses: Vec<MachineId>,
         /// How far it has indexed its records, if it leads and the parcel index is on. Needs format 10.
         62 => pub index: Option<IndexStatus>,
+        /// Why its machine holds the parcel index back, if it does.
+        63 => pub index_brake: Option<IndexBrake>,
         /// Only the release `49cb1986` sets this.
         141 => pub has_only_its_log: bool,
         /// Its counter of revisions, from format 10 on.
         142 => pub last_revision: rightlink_tree::Revision,
     }
+}
+
+/// Why a machine holds the parcel index back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum IndexBrake {
+    /// It has records to index, and its time goes to clients.
+    Requests,
+    /// It has a part of the index, and is short of memory or behind with its disk.
+    Room,
 }
 
 /// How far a group has come with the entries of its own records.

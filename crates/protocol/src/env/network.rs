@@ -17,7 +17,7 @@ use crate::cluster::load::offload::Offload;
 use crate::cluster::load::phases::Phases;
 use crate::cluster::load::session_memory::SessionMemory;
 use crate::cluster::load::utilization::Utilization;
-use crate::cluster::load::{Allowance, LoadMeter, Loads};
+use crate::cluster::load::{Allowance, Budget, LoadMeter, Loads};
 use crate::cluster::overlay::Overlay;
 use crate::cluster::peers::Peers;
 use crate::message::Message;
@@ -56,6 +56,7 @@ pub struct Network {
 pub struct Load {
     pub loads: Loads,
     pub allowance: Allowance,
+    pub budget: Budget,
     pub gauge: LoadMeter,
     pub offload: Offload,
     pub phases: Phases,

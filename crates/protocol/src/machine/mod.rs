@@ -73,12 +73,14 @@ use crate::cluster::identity::twins::Eviction;
 use crate::cluster::identity::witness::Witness;
 use crate::cluster::large_envelopes::LargeEnvelopes;
 use crate::cluster::liveness_reports::LivenessReports;
+use crate::cluster::load::Budget;
 use crate::cluster::load::planner::Planner;
 use crate::env::{self, Env};
 use crate::message::heartbeat::Segments;
 use crate::message::query::Ask;
 use crate::message::{Envelope, Message};
 use crate::persist::Cache;
+use crate::replica::overload::background;
 use crate::roster::Roster;
 use crate::routing::{Copies, Inquirers, Neighbours, Owner, Relays, SearchContext, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered};
@@ -112,6 +114,8 @@ pub struct Machine {
     env: Env,
     replicas: Replicas,
     intake: Intake,
+    /// Whether it needed a pause in the entries of the index at the last poll.
+    needs_pause: bool,
     searches: Searches,
     copies: Copies,
     neighbours: Neighbours,
@@ -201,6 +205,7 @@ impl Machine {
             load: env::Load {
                 loads: Default::default(),
                 allowance: Default::default(),
+                budget: Default::default(),
                 gauge: Default::default(),
                 offload: Default::default(),
                 phases: Default::default(),
@@ -247,6 +252,7 @@ impl Machine {
             shards: Shards::new(&mut env),
             replicas: Replicas::new(replicas, Checkpoints::new(now, lineage, dropped), &mut env),
             intake: Intake::default(),
+            needs_pause: false,
             searches: Searches::new(&mut env.rng),
             copies: Copies::default(),
             neighbours: Neighbours::default(),
@@ -522,6 +528,11 @@ impl Machine {
 
     /// Polls the parts and delivers what they have for each other, until they have nothing more or the rounds are used up.
     fn run_rounds(&mut self) {
+        if self.env.roster.parcel_index().is_on() {
+            // A build can send megabytes before the next tick.
+            let needed_pause = std::mem::replace(&mut self.needs_pause, background::needs_pause(&self.env));
+            self.env.heartbeat_now |= self.needs_pause && !needed_pause;
+        }
         for _ in 0..MAX_ROUNDS {
             for mut message in std::mem::take(&mut self.to_self) {
                 let sent = self.env.clock.read(self.env.now);
@@ -562,6 +573,7 @@ impl Machine {
             env.moments |= Moment::ProbationBegun;
         }
         env.net.peers.forget_unlisted(env.net.cx.now, &env.net.cx.roster);
+        Budget::tick(env);
         self.replicas.tick(env);
         self.purges.tick(&mut self.replicas, env);
         self.upkeep.tick(&self.replicas, env);

@@ -2,8 +2,10 @@
 
 use rightlink_tree::{Fences, Level};
 
+use super::overload::background;
 use super::raft::group_peers::NoHorizon;
 use super::{Core, Replica};
+use crate::admin::IndexBrake;
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::base::codec;
 use crate::base::identity::history::{Ending, History};
@@ -20,6 +22,17 @@ const RUN_BYTES_SHOWN: usize = 16 << 10;
 const TERMS_SHOWN: usize = 16;
 
 impl Replica {
+    fn index_brake(&self, env: &Env) -> Option<IndexBrake> {
+        let (state, keys) = (&self.core.state, rightlink_wire::index_keys());
+        let indexed = &state.ledger.ext.indexed;
+        let has_part = || state.nodes.overlapping(rightlink_tree::Level::LEAF, &keys).next().is_some();
+        if indexed.build.is_on() && background::needs_pause(env) && has_part() {
+            return Some(IndexBrake::Room);
+        }
+        (self.leads() && !indexed.debts.is_empty() && env.load.budget.gives_way())
+            .then_some(IndexBrake::Requests)
+    }
+
     /// Whether it is copying its group, or has much of the log still to apply.
     pub fn is_far_behind(&self, now: crate::Time) -> bool {
         self.intake.is_copying() || self.core.mates.are_far_ahead(&self.core, now)
@@ -80,6 +93,7 @@ impl Replica {
             ext: crate::admin::ReplicaStatusExt {
                 lacks_witnessed: unmet.map(|receipt| receipt.position),
                 has_only_its_log: false,
+                index_brake: self.index_brake(env),
                 index: self.leader.as_ref().and_then(|leader| leader.index_status(&self.core, env)),
                 last_revision: Some(state.ledger.last_revision())
                     .filter(|_| env.format() >= crate::Format::V10)

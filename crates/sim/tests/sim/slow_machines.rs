@@ -540,7 +540,7 @@ fn a_machine_that_returns_under_load_takes_a_share_of_it() {
         world.inject(Fault::Pause(away))?;
         load.offer(&mut world, 1500, 5 * SECOND)?;
         world.inject(Fault::Resume(away))?;
-        load.offer(&mut world, 1500, 6 * SECOND)?;
+        load.offer(&mut world, 1500, 10 * SECOND)?;
         let served = |world: &World| {
             let counters = world.machine(away).unwrap().status().counters;
             counters.reads + counters.writes

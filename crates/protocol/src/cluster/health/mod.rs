@@ -91,6 +91,11 @@ impl Health {
         self.cpu.is_contended()
     }
 
+    /// Whether the cores are short, however little this machine asks of them.
+    pub fn waits_more_than_it_runs(&self) -> bool {
+        self.cpu.waiting > self.cpu.running
+    }
+
     /// Returns what the heartbeat that is being sent to `peer` should carry.
     pub fn vitals_for(&mut self, peer: MachineId, now: Time) -> MachineHeartbeat {
         let mut vitals = self.judge.vitals_for(peer, self.self_report(), now);

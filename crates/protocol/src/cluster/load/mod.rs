@@ -5,6 +5,7 @@
 //! kept before the others. Of the rest, a sample is enough to give the mean fullness and some idle groups to choose from.
 
 mod allowance;
+mod budget;
 mod fullness;
 pub(crate) mod gauge;
 pub(crate) mod offload;
@@ -19,6 +20,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
 pub use self::allowance::Allowance;
+pub use self::budget::Budget;
 pub use self::fullness::Fullness;
 pub use self::gauge::LoadMeter;
 use crate::MachineId;

@@ -8,7 +8,7 @@ use rightlink_tree::{Level, Records};
 use rightlink_wire::{Op, Outcome, Write, index_keys};
 
 use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
-use crate::admin::{AdminRequest, Chore, Setting};
+use crate::admin::{AdminRequest, Chore, IndexBrake, Setting};
 use crate::persist::Cache;
 use crate::roster::Settings;
 use crate::state::{Node, Nodes};
@@ -248,4 +248,96 @@ fn entries_give_way_while_requests_queue_at_a_member_but_never_stop() {
     assert!((2000..SCANS * 2 / 3).contains(&entries), "{entries} entries");
     trio.run_ms(2000);
     assert_eq!(nodes(&trio, leader).total().records, 2 * SCANS);
+}
+
+fn records_left(trio: &Trio, leader: MachineId) -> Option<u64> {
+    let status = trio.machine(leader).status();
+    Some(status.replicas.iter().find(|replica| replica.group == GROUP)?.ext.index?.records_left)
+}
+
+/// Bug 796. No request queues here: the machine that suffers is another one on the same cores.
+#[test]
+fn a_build_gives_way_on_contended_cores_never_stops_and_only_goes_forward() {
+    const SCANS: u64 = 60_000;
+    let mut trio = cluster_with(SCANS as usize);
+    let [leader, ..] = trio.roles();
+    trio.machine_mut(leader).handle_cpu_use(0.05, 0.2);
+    scatter_scans(&mut trio, 300, 10, |_, _| {});
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(200);
+    let mut figures = Vec::new();
+    scatter_scans(&mut trio, 300, 10, |trio, _| figures.extend(records_left(trio, leader)));
+    let left = *figures.last().unwrap();
+    assert!((SCANS / 4..SCANS * 3 / 4).contains(&left), "{left} records are left");
+    let status = trio.machine(leader).status();
+    assert!(status.replicas.iter().any(|replica| replica.ext.index_brake == Some(IndexBrake::Requests)));
+
+    trio.machine_mut(leader).handle_cpu_use(0.05, 0.0);
+    let mut figures = vec![left];
+    scatter_scans(&mut trio, 3000, 1, |trio, _| figures.extend(records_left(trio, leader)));
+    assert!(figures.is_sorted_by(|earlier, later| earlier >= later), "the figure has risen");
+    assert_eq!(figures.last(), Some(&0));
+}
+
+/// Bug 798. With no cache, a machine may use 200 MiB.
+#[test]
+fn a_leader_that_has_no_memory_to_spare_goes_on_sorting() {
+    const SCANS: u64 = 40_000;
+    let mut trio = cluster_with(SCANS as usize);
+    let [leader, ..] = trio.roles();
+    trio.machine_mut(leader).env.net.cx.limits.checkpoint_interval = Duration::from_secs(3600);
+    trio.machine_mut(leader).env.net.cx.limits.run_bytes = 64 << 10;
+    scatter_scans(&mut trio, 1000, 0, |_, _| {});
+    trio.machine_mut(leader).handle_memory(200 << 20);
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(5000);
+    let left = records_left(&trio, leader).unwrap();
+    assert!(left <= (SCANS + 10_000) * 3 / 4, "{left} records are left");
+}
+
+/// Bug 799.
+#[test]
+fn a_shard_with_little_memory_sorts_in_short_runs() {
+    let mut trio = cluster_with(40_000);
+    let [leader, follower, _] = trio.roles();
+    let env = &mut trio.machine_mut(leader).env;
+    env.storage.cache.divide(16, Limits::default());
+    // So no entry is stored, and whatever the leader writes is a run.
+    trio.machine_mut(follower).env.net.cx.limits.metadata_bytes = 1;
+    trio.run_ms(1000);
+    let pages = |trio: &mut Trio| trio.disk(leader).pages.len();
+    let before = pages(&mut trio);
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(2000);
+    assert!(pages(&mut trio) > before + 50, "a megabyte of entries is still in memory");
+}
+
+/// Bug 801. The new leader has none of the records in memory, and a page holds four of them.
+#[test]
+fn a_debt_of_large_cold_records_is_paid_at_the_pace_of_the_disk() {
+    const SCANS: u64 = 600;
+    let mut trio = cluster_with(0);
+    let [leader, follower, _] = trio.roles();
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(1000);
+    trio.write(leader, "first");
+    trio.run_ms(1000);
+    let usual = std::mem::replace(
+        &mut trio.machine_mut(follower).env.storage.pages.tidying_lags_until,
+        crate::Time::NEVER,
+    );
+    trio.run_ms(500);
+    for number in 0..SCANS {
+        let key = rightlink_wire::scan_key(17, FIRST_TIME_OF_DAY.0 + number, &number.to_be_bytes()).into();
+        let write = Write::Put { key, value: vec![7; 60_000].into() };
+        assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
+    }
+    trio.run_ms(500);
+    trio.restart(leader);
+    trio.run_ms(1000);
+    trio.machine_mut(follower).env.storage.pages.tidying_lags_until = usual;
+    trio.run_ms(1000);
+    let state = &trio.machine(follower).replicas.get(GROUP).unwrap().core().state;
+    assert!(state.ledger.ext.indexed.debts.is_empty(), "{:?}", state.ledger.ext.indexed.debts);
+    assert_eq!(state.nodes.total().records as u64, 2 * SCANS + 1);
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, High, Key, Level, Records, Revision};
 use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, ordinary_keys};
 
-use super::outbox::Outbox;
+use super::outbox::{Outbox, cost_of};
 use super::progress::Progress;
 use super::recent::RecentScans;
 use super::sorter::{Ending, Sorter};
@@ -19,6 +19,7 @@ use super::{IndexCommand, entry, hide, transfer};
 use crate::admin::IndexStatus;
 use crate::base::codec;
 use crate::base::planted::planted;
+use crate::cluster::load::Budget;
 use crate::env::{Context, Env, Storage};
 use crate::message::index::{Backlog, Backlogs, MAX_RECENT_SCANS, Parcels, Unindexed};
 use crate::message::query::{Ask, InternalQueryId, Query};
@@ -35,10 +36,12 @@ use crate::{Format, Time};
 const GATHER: Duration = Duration::from_millis(200);
 /// A round has at most about so many new records. No round begins while so many entries wait, which take some 4 MB.
 const MAX_WAITING: usize = 32_768;
-/// Debts are paid only while fewer wait, and by at most so many entries and pages a tick.
+/// Debts are paid only while fewer wait.
 const WAITING_FOR_DEBTS: usize = 4096;
+/// Lookups are partial while there is a debt, and most are small. So this much of one is paid in each tick, whatever the [`Budget`] says.
 const PAGES_A_TICK: usize = 8;
-const READ_AHEAD_BYTES: usize = 1 << 20;
+/// So many bytes are read ahead, among so many leaves.
+const READ_AHEAD: (usize, usize) = (1 << 20, 1024);
 const PETITION_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -51,6 +54,8 @@ pub struct Indexer {
     gather_until: Time,
     /// How far each debt has been put into the outbox.
     read_to: BTreeMap<DebtId, High>,
+    /// What is left of [`PAGES_A_TICK`].
+    free_pages: usize,
     sorter: Option<Sorter>,
     spreader: Option<Spreader>,
     progress: Progress,
@@ -92,12 +97,13 @@ impl Indexer {
             self.recent.forget_before(state.ledger.ext.indexed.since.max(tail.first()));
             self.outbox.tick();
             self.send_new(tail, state, env);
+            self.read_to.retain(|id, _| state.ledger.ext.indexed.debts.iter().any(|debt| debt.id == *id));
             self.choose_sorter(state, env);
             self.spreader.take_if(|spreader| spreader.is_over(env.now));
             self.spreader
                 .iter_mut()
                 .for_each(|spreader| spreader.tick(self.build, &mut self.outbox, state, env));
-            self.pay_debts(state, env);
+            self.free_pages = PAGES_A_TICK;
             env.net.wake_at(env.now);
         }
     }
@@ -110,6 +116,9 @@ impl Indexer {
     }
 
     fn poll_while_on(&mut self, state: &mut GroupState, proposals: &mut Proposals, env: &mut Env) {
+        if !state.ledger.ext.indexed.debts.is_empty() && !env.storage.log.room.is_low() {
+            self.pay_debts(state, env);
+        }
         if let Some(sorter) = &mut self.sorter {
             match sorter.poll(self.spreader.is_none(), &mut self.outbox, state, env) {
                 Ending::GoesOn => {}
@@ -236,25 +245,22 @@ impl Indexer {
         }
     }
 
-    /// Allows a build some work until the next tick, unless the machine `needs_pause`.
-    pub fn pace_build(&mut self, needs_pause: bool) {
-        self.sorter.iter_mut().for_each(|sorter| sorter.tick(needs_pause));
-    }
-
     /// The newest debts go first. They are small, and would otherwise pile up behind that of a whole build. Where one catches up
-    /// with others, each page pays them all, so that no record is sent once for each.
+    /// with others, each page pays them all, so that no record is sent once for each. A poll pays one page.
     fn pay_debts(&mut self, state: &mut GroupState, env: &mut Env) {
-        let debts = &state.ledger.ext.indexed.debts;
-        self.read_to.retain(|id, _| debts.iter().any(|debt| debt.id == *id));
-        let debts = debts[usize::from(debt_to_sort(state).is_some())..].to_vec();
-        let mut pages = 0..PAGES_A_TICK;
         // A sorter keeps the outbox fuller than that, and must not starve the other debts.
         let most_waiting = if self.sorter.is_some() { MAX_WAITING / 2 } else { WAITING_FOR_DEBTS };
+        let debts = &state.ledger.ext.indexed.debts[usize::from(debt_to_sort(state).is_some())..];
+        if self.outbox.len() >= most_waiting
+            || debts.iter().rev().all(|debt| self.unread_part(debt).is_none())
+            || (self.free_pages == 0 && !Budget::allows(env))
+        {
+            return;
+        }
+        let debts = debts.to_vec();
+        let mut tried = Vec::new();
         for debt in debts.iter().rev() {
-            while let Some(mut rest) = self.unread_part(debt) {
-                if self.outbox.len() >= most_waiting || pages.next().is_none() {
-                    return;
-                }
+            if let Some(mut rest) = self.unread_part(debt).filter(|_| !tried.contains(&debt.id)) {
                 let (mut level, mut since) = (Vec::new(), debt.since);
                 for (other, part) in debts.iter().filter_map(|other| Some((other, self.unread_part(other)?)))
                 {
@@ -265,13 +271,22 @@ impl Indexer {
                         rest.high = rest.high.min(High::Key(part.low));
                     }
                 }
-                let Some((records, end)) = read_page(&rest, since, 0, state, env) else { break };
+                let Some((records, end)) = read_page(&rest, since, 0, state, env) else {
+                    tried.append(&mut level);
+                    continue;
+                };
                 let mut entries = entry::of_records(records.iter().map(|record| record.key));
                 for id in level {
                     self.outbox
                         .push(&std::mem::take(&mut entries), IndexCommand::Pay(self.build, id, end.clone()));
                     self.read_to.insert(id, end.clone());
                 }
+                let cost = cost_of(records.len());
+                if self.free_pages == 0 {
+                    return Budget::spend(cost, env);
+                }
+                self.free_pages = self.free_pages.saturating_sub(cost);
+                return env.net.wake_at(env.now);
             }
         }
     }
@@ -333,10 +348,16 @@ impl Indexer {
         self.progress.lag(state, env).filter(|_| is_sound && self.build.is_on())
     }
 
-    /// Sorting a record counts as a quarter of indexing it.
+    /// What has been read of the oldest debt is not counted again, although its payment is not logged yet and its leaves may grow.
     fn records_left(&self, state: &GroupState) -> u64 {
-        let (owed, done) = (records_owed(state), self.sorter.as_ref().map(|it| (it.read + 3 * it.sent) / 4));
-        owed.saturating_sub(done.unwrap_or(0)).max(owed.min(1))
+        let Some(oldest) = state.ledger.ext.indexed.debts.first() else { return 0 };
+        let (end, unsent) = match self.sorter.as_ref().filter(|sorter| sorter.debt == oldest.id) {
+            Some(sorter) => (Some(sorter.progress().0), sorter.progress().1),
+            None => (self.read_to.get(&oldest.id), 0),
+        };
+        let read = end.map(|end| Fences { low: oldest.keys.low.clone(), high: end.clone() });
+        let read = read.filter(|keys| keys.high.is_above(&keys.low));
+        (records_owed(read, state) + unsent).max(1)
     }
 
     /// Says how far it has come, for operators. Debts are soon paid, so with some it gives the lag of what was known before them.
@@ -389,9 +410,9 @@ fn debt_to_sort(state: &GroupState) -> Option<&Debt> {
     oldest.filter(|debt| debt.since == Revision::NONE && state.ledger.format() >= Format::V10)
 }
 
-/// Counts the records of the leaves that debts cover, each once.
-fn records_owed(state: &GroupState) -> u64 {
-    let (mut owed, mut records) = (Vec::<Fences>::new(), 0);
+/// Counts the records of the leaves that debts cover, each once, except among the keys that have been `read`.
+fn records_owed(read: Option<Fences>, state: &GroupState) -> u64 {
+    let (mut owed, mut records) = (Vec::from_iter(read), 0);
     let mut debts: Vec<_> = state.ledger.ext.indexed.debts.iter().collect();
     debts.sort_by_key(|debt| debt.since);
     for debt in debts {
@@ -432,14 +453,12 @@ pub(super) fn read_page(
         return Some((Records::default(), keys.high.clone()));
     };
     let extent = state.nodes.extents_within(Level::LEAF, &owed).next().filter(|_| !is_leaving)?;
-    if since == Revision::NONE {
-        let mut bytes = 0;
-        for leaf in state.nodes.overlapping(Level::LEAF, &extent).filter_map(|node| node.leaf()) {
-            _ = leaf.request_pages(&mut env.storage.pages);
-            bytes += Leaf::size(leaf).bytes.max(1024);
-            if bytes >= READ_AHEAD_BYTES {
-                break;
-            }
+    let (ahead, mut bytes) = (state.nodes.overlapping(Level::LEAF, &extent).take(READ_AHEAD.1), 0);
+    for leaf in ahead.filter(|node| node.ext.revisions.newest >= since).filter_map(|node| node.leaf()) {
+        _ = leaf.request_pages(&mut env.storage.pages);
+        bytes += Leaf::size(leaf).bytes;
+        if bytes >= READ_AHEAD.0 {
+            break;
         }
     }
     let request = Changes::since(Scan { max_rows, ..Scan::of(&extent) }, since);

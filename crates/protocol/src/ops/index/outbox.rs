@@ -19,7 +19,14 @@ use crate::{Format, Time};
 
 /// Each may be for another leaf, so that storing them takes most of a millisecond.
 pub const ENTRIES_A_QUERY: usize = 256;
+/// Storing so many on three replicas takes as long as sorting a page.
+const ENTRIES_A_PAGE: usize = 128;
 const QUERIES_IN_FLIGHT: usize = 16;
+
+/// Returns what a round of so many entries costs, in the pages of the [budget](crate::cluster::load::Budget).
+pub fn cost_of(entries: usize) -> usize {
+    1 + entries / ENTRIES_A_PAGE
+}
 
 #[derive(Default)]
 pub struct Outbox {

@@ -12,9 +12,10 @@ use rightlink_wire::Outcome;
 
 use super::indexer::read_page;
 use super::merge::{Merge, Run};
-use super::outbox::Outbox;
+use super::outbox::{Outbox, cost_of};
 use super::pace::Pace;
 use super::{IndexCommand, entry};
+use crate::cluster::load::Budget;
 use crate::env::{Env, Network, Storage};
 use crate::message::query::InternalQueryId;
 use crate::persist::Unread;
@@ -23,18 +24,43 @@ use crate::state::entries::Entries;
 use crate::state::{DebtId, GroupState, SortedPayment};
 
 /// These are multiples and parts of [`Limits::run_bytes`](crate::Limits::run_bytes). A run has 8 MiB, in pages of 32 KiB, and a query
-/// has one such page.
+/// has one such page. A shard that has little memory has less: see [`Sizes`].
 const RUN_MULTIPLE: usize = 4;
 const PAGE_DIVISOR: usize = 64;
-/// A page of each is in memory. The records beyond them, of which there are some 100 million before, are sorted afterwards.
-const MOST_RUNS: usize = 512;
 /// So many queries are merged ahead. It is how far the groups can be apart.
 const READY_QUERIES: usize = 24;
 /// It adds to the outbox only while fewer entries wait there.
 const MOST_WAITING: usize = 8192;
-/// One poll takes so many pages through a step, which is under a millisecond, and one tick so many.
+/// One poll takes so many pages through a step, which is under a millisecond.
 const PAGES_A_POLL: usize = 2;
-const PAGES_A_TICK: usize = 192;
+/// An entry seldom has less.
+const ENTRY_BYTES: usize = 32;
+
+/// The sizes of a sort. Every leader of a node sorts at once, so they shrink with a shard's share of the memory.
+struct Sizes {
+    run: usize,
+    page: usize,
+    query: usize,
+    ready_queries: usize,
+    /// A page of each is in memory. The records beyond them, of which there are up to 100 million before, are sorted afterwards.
+    most_runs: usize,
+}
+
+impl Sizes {
+    fn of(env: &Env) -> Sizes {
+        let (cache, query) = (&env.storage.cache, env.limits.run_bytes.div_ceil(PAGE_DIVISOR));
+        let run = cache.buffer_of(RUN_MULTIPLE * env.limits.run_bytes);
+        let page = cache.buffer_of(query).max(query.div_ceil(4));
+        Sizes {
+            // Only writing the pieces frees them, so a pause would not end a shortage.
+            run: if cache.is_exhausted() { run / 2 } else { run },
+            page,
+            query,
+            ready_queries: cache.buffer_of(READY_QUERIES).max(READY_QUERIES / 4),
+            most_runs: (2 * run / page).max(2),
+        }
+    }
+}
 
 pub struct Sorter {
     build: IndexBuild,
@@ -54,13 +80,12 @@ pub struct Sorter {
     /// The next queries, each with its last entry, and the one that is being filled.
     ready: VecDeque<(Entries, Key)>,
     filling: (Entries, usize),
-    /// It has one once it has a run on disk. Fewer entries need not wait for other groups.
+    /// It has one if it will have a run on disk. Fewer entries need not wait for other groups.
     pace: Option<Pace>,
     awaited: Option<Unread>,
-    pages_left: usize,
     /// How many records have been read, and how many entries sent by any leader.
-    pub read: u64,
-    pub sent: u64,
+    read: u64,
+    sent: u64,
 }
 
 /// How a sorter's poll has ended.
@@ -93,15 +118,14 @@ impl Sorter {
             filling: Default::default(),
             pace: None,
             awaited: None,
-            pages_left: 0,
             read: 0,
             sent: 0,
         }
     }
 
-    /// Allows the polls until the next tick some work, unless the machine `needs_pause`.
-    pub fn tick(&mut self, needs_pause: bool) {
-        self.pages_left = if needs_pause { 0 } else { PAGES_A_TICK };
+    /// Returns where the keys end that it has read, and how many of their records are left to index. Sorting one counts as a quarter.
+    pub fn progress(&self) -> (&High, u64) {
+        (&self.end, 3 * self.read.saturating_sub(self.sent) / 4)
     }
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
@@ -116,14 +140,20 @@ impl Sorter {
         state: &mut GroupState,
         env: &mut Env,
     ) -> Ending {
-        if self.pages_left > 0 && self.awaited.is_none_or(|unread| !env.storage.pages.is_still(unread)) {
+        let sizes = Sizes::of(env);
+        if self.pace.is_none() && self.read == 0 && state.nodes.total().records * ENTRY_BYTES >= sizes.run {
+            // The others must hear of it now, since it may wait long for its machine's budget.
+            self.pace = Some(Pace::new(env.now));
+        }
+        if self.ready.len() < sizes.ready_queries
+            && self.merge.as_ref().is_none_or(|merge| !merge.is_done())
+            && self.awaited.is_none_or(|unread| !env.storage.pages.is_still(unread))
+            && Budget::allows(env)
+        {
             self.awaited = None;
-            match self.step(state, env) {
+            match self.step(&sizes, state, env) {
                 Ok(0) => {}
-                Ok(pages) => {
-                    self.pages_left = self.pages_left.saturating_sub(pages);
-                    env.net.wake_at(env.now);
-                }
+                Ok(pages) => Budget::spend(pages, env),
                 Err(Unread::Damaged(_)) => return Ending::Spoilt,
                 Err(unread) => self.awaited = Some(unread),
             }
@@ -147,21 +177,20 @@ impl Sorter {
     }
 
     /// Does a little of what comes next, and returns about how many pages that was.
-    fn step(&mut self, state: &mut GroupState, env: &mut Env) -> Result<usize, Unread> {
-        let page_bytes = env.limits.run_bytes.div_ceil(PAGE_DIVISOR);
+    fn step(&mut self, sizes: &Sizes, state: &mut GroupState, env: &mut Env) -> Result<usize, Unread> {
         if self.merge.is_some() {
-            self.fill_queries(page_bytes, &mut env.storage)
+            self.fill_queries(sizes, &mut env.storage)
         } else if self.spilling.is_some() {
-            self.spill(page_bytes, env)
-        } else if self.piece_bytes >= RUN_MULTIPLE * env.limits.run_bytes {
+            self.spill(sizes.page, env)
+        } else if self.piece_bytes >= sizes.run {
             self.spilling = Some((Merge::new(std::mem::take(&mut self.pieces)), Run::default()));
             self.piece_bytes = 0;
             self.pace.get_or_insert_with(|| Pace::new(env.now));
             Ok(1)
         } else if let Some(keys) =
-            self.unread.clone().filter(|_| self.runs.len() < MOST_RUNS || self.resumes_at.is_some())
+            self.unread.clone().filter(|_| self.runs.len() < sizes.most_runs || self.resumes_at.is_some())
         {
-            Ok(self.read(&keys, page_bytes, state, env))
+            Ok(self.read(&keys, sizes.query, state, env))
         } else {
             self.runs.append(&mut self.pieces);
             self.merge = Some(Merge::new(std::mem::take(&mut self.runs)));
@@ -170,8 +199,7 @@ impl Sorter {
     }
 
     fn read(&mut self, keys: &Fences, page_bytes: usize, state: &mut GroupState, env: &mut Env) -> usize {
-        // An entry seldom has less than 32 bytes.
-        let most_rows = (PAGES_A_POLL * page_bytes).div_ceil(32) as u32;
+        let most_rows = (PAGES_A_POLL * page_bytes).div_ceil(ENTRY_BYTES) as u32;
         let Some((records, end)) = read_page(keys, Revision::NONE, most_rows, state, env) else { return 0 };
         let entries = entry::of_records(records.iter().map(|record| record.key));
         let sorted = entries.sorted();
@@ -183,7 +211,7 @@ impl Sorter {
         self.pieces.push(Run::in_memory(piece));
         self.unread = end.key().and_then(|end| keys.intersect(&Fences::new(end, None)));
         self.end = end;
-        PAGES_A_POLL
+        (records.len() * ENTRY_BYTES).div_ceil(page_bytes).clamp(1, PAGES_A_POLL)
     }
 
     fn spill(&mut self, page_bytes: usize, env: &mut Env) -> Result<usize, Unread> {
@@ -193,7 +221,7 @@ impl Sorter {
             return Ok(0);
         }
         for _ in 0..PAGES_A_POLL {
-            let mut page = Records::with_capacity(page_bytes / 32, page_bytes + 128);
+            let mut page = Records::with_capacity(page_bytes / ENTRY_BYTES, page_bytes + 128);
             merge.drain(pages, |entry| {
                 page.push(Record::new(entry, Some(&[])));
                 page.bytes() < page_bytes
@@ -204,15 +232,15 @@ impl Sorter {
         Ok(PAGES_A_POLL)
     }
 
-    fn fill_queries(&mut self, page_bytes: usize, storage: &mut Storage) -> Result<usize, Unread> {
+    fn fill_queries(&mut self, sizes: &Sizes, storage: &mut Storage) -> Result<usize, Unread> {
         let (merge, (entries, bytes)) =
             (self.merge.as_mut().expect("its caller has looked"), &mut self.filling);
         let mut filled = 0;
-        while filled < PAGES_A_POLL && self.ready.len() < READY_QUERIES && !merge.is_done() {
+        while filled < PAGES_A_POLL && self.ready.len() < sizes.ready_queries && !merge.is_done() {
             merge.drain(&mut storage.pages, |entry| {
                 entries.push(entry);
                 *bytes += entry.len();
-                *bytes < page_bytes
+                *bytes < sizes.query
             })?;
             let last = entries.iter().last().map(Key::from);
             self.ready.extend(last.map(|last| (std::mem::take(entries), last)));
@@ -222,18 +250,17 @@ impl Sorter {
     }
 
     fn send(&mut self, outbox: &mut Outbox, env: &mut Network) {
-        let may_go = |first: &[u8]| self.pace.as_ref().is_none_or(|pace| pace.allows(first, env.now));
-        let mut has_sent = false;
+        let now = env.now;
+        let may_go = |first: &[u8]| self.pace.as_ref().is_none_or(|pace| pace.allows(first, now));
         while outbox.len() < MOST_WAITING
             && self.ready.front().is_some_and(|(entries, _)| entries.iter().take(1).all(may_go))
+            && Budget::allows(env)
         {
             let (entries, last) = self.ready.pop_front().expect("it was just seen");
             let payment = SortedPayment { debt: self.debt, end: self.end.clone(), next: Key::after(&last) };
-            self.sent += outbox.push_sorted(entries, IndexCommand::PayInPart(self.build, payment)) as u64;
-            (self.resumes_at, has_sent) = (Some(last), true);
-        }
-        if has_sent {
-            env.wake_at(env.now);
+            let sent = outbox.push_sorted(entries, IndexCommand::PayInPart(self.build, payment));
+            (self.sent, self.resumes_at) = (self.sent + sent as u64, Some(last));
+            Budget::spend(cost_of(sent), env);
         }
     }
 }
