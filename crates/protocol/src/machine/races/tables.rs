@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::Rows;
-use rightlink_wire::{Atomic, FailureKind, Op, Outcome, Reason, Request, Scope, Step, TableId, Where, Write};
+use rightlink_tree::{Fences, Rows};
+use rightlink_wire::{
+    AtSnapshot, Atomic, FailureKind, Op, Outcome, Reason, Request, Scan, Scope, SnapshotWish, Snapshots,
+    Step, TableId, Where, Write,
+};
 
 use super::trio::{Packet, Trio};
 use crate::admin::{AdminReply, AdminRequest, Setting};
@@ -77,6 +80,27 @@ fn a_leader_that_has_not_heard_of_a_drop_finds_it_in_its_log() {
     assert_eq!(id_at(&trio, stale, "loads"), Some(old));
     for op in [put(old.key(b"a")), Op::Get { key: old.key(b"a").into() }] {
         assert_eq!(failure_of(trio.call(stale, op)), (FailureKind::Invalid, Reason::NoSuchTable));
+    }
+}
+
+/// Bug 812. The machine that takes the request still has the name for the old table, which was empty at the snapshot.
+#[test]
+fn a_leader_refuses_to_read_a_dropped_table_at_a_snapshot() {
+    let mut trio = Trio::new();
+    let [leader, stale, _] = trio.roles();
+    let old = create(&mut trio, leader, "loads");
+    trio.hold(move |packet| packet.involves(stale));
+    trio.run_ms(2000);
+    make_again(&mut trio, leader, "loads");
+    let opening = Snapshots::of(&Fences::all(), SnapshotWish::Open(Duration::from_secs(60)));
+    let Outcome::Snapshots(opened) = trio.call(leader, Op::Snapshots(Box::new(opening))) else { panic!() };
+    let scan = Op::Scan(Scan::of(&old.in_tree(&Fences::all())));
+    for (op, wants_differences) in [(Op::Get { key: old.key(b"a").into() }, false), (scan, true)] {
+        let read = AtSnapshot { snapshot: opened[0].snapshot.id, op, wants_differences };
+        trio.hold(move |packet| is_news_for(stale, packet));
+        assert_eq!(id_at(&trio, stale, "loads"), Some(old));
+        let outcome = trio.call(stale, Op::AtSnapshot(Box::new(read)));
+        assert_eq!(failure_of(outcome), (FailureKind::Invalid, Reason::NoSuchTable));
     }
 }
 

@@ -15,6 +15,7 @@ use super::read::{Miss, Reader};
 use super::summary;
 use crate::base::planted::planted;
 use crate::env::{Context, Env};
+use crate::ops::tables;
 use crate::state::{GroupState, Node, Pin};
 use crate::storage::segment::PagePart;
 
@@ -101,6 +102,12 @@ impl View {
                 Reason::SnapshotTooOld,
                 format!("snapshot {id} is too old: the table was made after it"),
             );
+        }
+        // The machine that took the request may still have the name for this table, and not for the one that the snapshot has.
+        let is_dropped =
+            |table| state.ledger.ext.dropped_tables.contains(table) || env.roster.tables().has_dropped(table);
+        if table_read_by(&request.op).is_some_and(is_dropped) {
+            return Ok(Err(tables::dropped()));
         }
         let readable = snapshot.readable().find(|keys| keys.covers(point));
         let Some(keys) = readable.or(planted!(GapIsRead).then(Fences::all)) else {
