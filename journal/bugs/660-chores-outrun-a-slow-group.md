@@ -1,6 +1,6 @@
 # Bug 660: expiry and merges outrun a group that applies its log slowly
 
-Status: open. It loses nothing and gives no wrong answer, but the group serves no read for as long as it lasts. Only the simulator has shown it.
+Status: fixed. It lost nothing and gave no wrong answer, but the group served no read for as long as it lasted. Only the simulator has shown it.
 
 **Found by** seed 78100423, one of about 3,200 new ones: "records outlive the retention". Its last cluster has no cache, puts one command in each entry, and applies one entry at a time. After the faults had ended, a scan of one group was refused for 90 s.
 
@@ -13,7 +13,6 @@ Status: open. It loses nothing and gives no wrong answer, but the group serves n
 
 The chores pause only once `queue_bytes` of commands are pending, which was 8 MiB. So the backlog is bounded, but not by a time.
 
-**A fix that was not taken.** [This patch](../patches/chores-wait-for-their-proposals.patch) has a round of merges, purges and expiry wait until the last round's commands are applied. The seed passes with it, which is weak evidence, since the patch changes what the seed does. Nothing else was run.
-It came just before the last check, and it would have drawn every seed anew. It may also slow expiry where a commit takes longer than a tick of 50 ms, which was not measured.
+**Fix.** A round of merges, purges and expiry waits until the last round's commands are applied. That may slow expiry where a commit takes longer than a tick of 50 ms, which was not measured.
 
-**Test.** `known_660_*` in `crates/sim/tests/sim/seeds.rs` replays the seed, so any change to the protocol may hide the bug. It shows as a leader whose heartbeats have `committed` ever further ahead of `applied`, with `MergeOutdated` and `KeysExpired` in the trace. The fix should bring a scenario that needs no seed.
+**Test.** `races/slow_chores.rs` holds a group's commits back for 1.5 s. Expiry proposed the same command eight times, and now proposes it once. The seed is kept too, but other changes had already drawn it anew.

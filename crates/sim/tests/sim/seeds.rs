@@ -40,13 +40,6 @@ fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
     });
 }
 
-/// A change that draws this seed anew hides the bug, and does not mend it. journal/bugs/660 says how to tell.
-#[test]
-#[should_panic(expected = "records outlive the retention")]
-fn known_660_expiry_does_not_outrun_a_group_that_applies_slowly() {
-    seed::run(78100423, Detail::Nothing).verdict.unwrap_or_else(|violation| panic!("{violation}"));
-}
-
 #[test]
 #[should_panic(expected = "these seeds failed")]
 fn known_661_a_cluster_mends_once_its_twins_are_gone() {

@@ -34,6 +34,7 @@ mod recovery;
 mod removal_notes;
 mod rounds;
 mod set_aside;
+mod slow_chores;
 mod tables;
 mod thrifty;
 mod trail;
