@@ -1,6 +1,6 @@
 # The numbered bugs
 
-An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found the rest. [Limits](../../docs/limits.md#known-issues) says what is still open.
+An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 to 802 at `d796e2ab`, and later work and tests found the rest. [Limits](../../docs/limits.md#known-issues) says what is still open.
 
 | Bug | | Status |
 |---|---|---|
@@ -9,6 +9,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [3](03-forked-history.md) | A replica with another history kept its wrong leaves, and led | fixed |
 | [4](04-old-disk-and-late-mount.md) | An old disk and a late mount outvoted the intact disk | fixed |
 | [5](05-restored-image.md) | A machine that was restored with its watermark was believed | fixed, and the rest is in the fault model |
+| [5](05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | fixed in format 10 |
 | [6](06-two-copies.md) | Two members ran on other disks, and the originals returned | fixed |
 | [7](07-lone-copy.md) | A copy from a cluster of one served and took writes | fixed |
 | [8](08-watermark-missed-a-start.md) | A watermark that missed one start vouched for an old disk | fixed |
@@ -45,7 +46,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [39](39-resumed-backup-deletes-sound-parts.md) | A resumed backup deleted sound parts on a passing read error | fixed |
 | [40](40-local-up-deletes-other-directories.md) | A failed `local up` deleted directories that it never made | fixed |
 | [41](41-merge-keeps-reverted-values.md) | `restore --merge` kept values older than the backup's, in silence | fixed |
-| [450](450-merge-overwrites-a-later-write.md) | After an attempt at bug 41, `restore --merge` replaced a newer value with an older one | fixed |
 | [42](42-python-close-hides-a-write.md) | Closing a Python client turned a stored put into `ValueError` | fixed |
 | [43](43-plain-grpc-changes-cluster.md) | A gRPC caller that names no cluster passes into another | fixed |
 | [44](44-small-false-reports.md) | Small false reports | fixed |
@@ -110,21 +110,36 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [103](103-groups-that-were-never-born.md) | The simulated operator did not wait for groups that were never born | fixed |
 | [104](104-image-of-a-bare-start.md) | The simulated operator gave no word for an image of a machine that had started bare | fixed |
 | [105](105-handoff-needs-both-groups.md) | A range in the middle of a handoff needs both groups | open |
-| [120](120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
 | [106](106-unborn-groups-outlast-elections.md) | Groups that were never born can stay for long | fixed |
+| [107](../real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
+| [120](120-condition-fails-by-an-old-state.md) | A condition could fail by a state that a follower had left behind | fixed |
+| [130](130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
+| [152](152-survey-keeps-every-range.md) | A survey kept every range of every other group | fixed |
 | [164](164-dead-former-member-is-awaited.md) | A group stayed on two copies, waiting for a dead former member | fixed |
 | [165](165-a-copy-waits-for-its-own-vote.md) | A copy waited for a leader that could not commit without it | fixed |
+| [170](170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
+| [181](181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
+| [202](../crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
+| [214, 215](214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
+| [266](266-slow-disk-in-a-bulk-load.md) | A bulk load could take a node with a slow disk past its memory bound | fixed |
 | [280](280-a-copy-tells-its-leader.md) | It still did, beside a learner or a second copy | fixed |
 | [281](280-a-copy-tells-its-leader.md) | `fork` refused the command that `status` gave | fixed |
 | [282](282-a-copy-loses-a-segment.md) | An interrupted copy could lose a segment | fixed |
 | [283](283-offers-pile-up-in-a-recovery.md) | Offers piled up during a recovery | fixed |
-| [170](170-the-clusters-clock-gains.md) | The cluster's clock gained, so records could expire early | fixed |
-| [181](181-a-group-is-founded-twice.md) | A founder that had left its group founded it again, and a fork counted it as intact | fixed |
-| [214, 215](214-ready-before-enrolled.md) | A machine was ready before it was enrolled, and `status` gave no `fork` command beside a newcomer | fixed |
-| [130](130-old-members-take-over-the-roster.md) | Old members can take over the roster's group | fixed |
-| [152](152-survey-keeps-every-range.md) | A survey kept every range of every other group | fixed |
-| [202](../crowded-box.md) | Hundreds of nodes on one computer refused requests while the cluster changed | fixed |
+| [300, 301](../reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
 | [302](302-proof-before-its-sync.md) | Power cuts during a promotion could stop a group | fixed |
+| [303](303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
+| [304](../the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
+| [305](305-python-late-puts.md) | Python's abandoned puts replaced confirmed ones | fixed |
+| [306](306-restart-revives-deadlines.md) | A restart of all nodes revived deadlines that had passed | fixed |
+| [307](307-paused-leader-logs-lapsed-writes.md) | A paused leader logged writes that had lapsed | fixed |
+| [308](308-interrupted-commands.md) | An interrupted command's change could overtake a later one | fixed |
+| [309](309-condition-ignores-a-pending-delete.md) | A condition failed by a record that an earlier delete then removed | fixed |
+| [310](310-library-retry-says-refused.md) | A gRPC library's retry was called refused although the put was stored | fixed |
+| [311](311-restarts-delay-expiry.md) | Each restart of all nodes delayed expiry for good | fixed |
+| [312](312-writes-into-idle-connections.md) | A write went into an idle connection to a frozen machine | fixed |
+| [313](313-idle-group-logs-a-write.md) | An idle group logged a write after it had lost its majority | fixed |
+| [314](314-long-refusals.md) | Long fences made a batch's refusals too large to arrive | fixed |
 | [315](315-truthful-vouch-loses-a-write.md) | A truthful `vouch` lost the last write | fixed |
 | [316](316-remains-skips-later-groups.md) | `remains --save` skipped the later groups | fixed |
 | [317](317-later-leaf-is-dropped.md) | A returning disk dropped a later copy of a leaf | fixed |
@@ -137,116 +152,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [324](324-removed-watermark.md) | A removed watermark went unnoticed | fixed |
 | [325](325-remains-go-unreported.md) | Remains went unreported at a reused address, or on an earlier release | fixed |
 | [326, 327](326-absent-leaver-goes-last.md) | A dead member was removed too late | fixed |
-| [451](451-repair-passes-through-two-voters.md) | A repair passed through two voters, and one more kill stopped the group | fixed |
 | [328](328-leader-that-is-not-answered.md) | A leader that nobody answered kept a majority from serving | fixed |
 | [329](329-replaced-machine-is-too-old-to-compare.md) | A replaced machine needed an operator after 512 elections | fixed; a drained one is a limit |
 | [330](330-fork-reports-wrongly.md) | `fork` reported without looking | fixed |
-| [436](436-older-history-serves.md) | Of two histories, the older could serve | fixed |
-| [411](411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
-| [412](412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | fixed, but for the fault model |
-| [452](452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
-| [453](453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
-| [454](454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
-| [497](497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
-| [498](498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
-| [499](499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |
-| [483](483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
-| [484](484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
-| [492](492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |
-| [479](479-refused-drain-exits-as-bad-input.md) | A drain that lost a race with another exited as for bad input | fixed |
-| [413](413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
-| [303](303-last-attempt-is-unanswered.md) | A write with a short timeout ended as unknown while disks hung | fixed |
-| [304](../the-last-check.md#bug-304) | A segment that was read during its layout could be counted wrongly | fixed |
-| [352](352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |
-| [353](353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
-| [354](354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
-| [355](355-entries-become-records.md) | Entries of the index became records | fixed |
-| [356](356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
-| [357](357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
-| [358](358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
-| [359](359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
-| [360](360-slow-clock-lowers-restored-revisions.md) | One slow clock gave restored records lower revisions | fixed |
-| [361](361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
-| [305](305-python-late-puts.md) | Python's abandoned puts replaced confirmed ones | fixed |
-| [306](306-restart-revives-deadlines.md) | A restart of all nodes revived deadlines that had passed | fixed |
-| [307](307-paused-leader-logs-lapsed-writes.md) | A paused leader logged writes that had lapsed | fixed |
-| [308](308-interrupted-commands.md) | An interrupted command's change could overtake a later one | fixed |
-| [309](309-condition-ignores-a-pending-delete.md) | A condition failed by a record that an earlier delete then removed | fixed |
-| [310](310-library-retry-says-refused.md) | A gRPC library's retry was called refused although the put was stored | fixed |
-| [311](311-restarts-delay-expiry.md) | Each restart of all nodes delayed expiry for good | fixed |
-| [312](312-writes-into-idle-connections.md) | A write went into an idle connection to a frozen machine | fixed |
-| [313](313-idle-group-logs-a-write.md) | An idle group logged a write after it had lost its majority | fixed |
-| [314](314-long-refusals.md) | Long fences made a batch's refusals too large to arrive | fixed |
-| [422](422-ignored-signals-end-a-command.md) | A command died of signals that it should have ignored | fixed |
-| [423](423-library-retries-end-early.md) | A gRPC library stopped retrying after its second attempt | fixed |
-| [429](429-interrupted-command-waits-for-nothing.md) | An interrupted command that had sent nothing waited out its timeout | fixed |
-| [430](430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | fixed |
-| [432](432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
-| [433](433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
-| [434](434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
-| [5](05-moved-keys.md) | A client that saw a write was served the older value once the key had moved | fixed in format 10 |
-| [390](390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | fixed in format 9 |
-| [392](392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
-| [431](431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
-| [395](395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
-| [266](266-slow-disk-in-a-bulk-load.md) | A bulk load could take a node with a slow disk past its memory bound | fixed |
-| [396](396-retention-wedges-full-disks.md) | A shorter retention wedged full disks that held segments | fixed |
-| [397](397-import-spends-a-full-followers-reserve.md) | An import used up a full follower's reserve | fixed |
-| [467](467-full-follower-stops-relief.md) | One full disk took the other machines past their memory bound | fixed |
-| [468](468-full-follower-stops-sealing.md) | One full disk of three had every put refused | fixed |
-| [480](480-index-build-stands-still.md) | The index's build stood still on nodes with a small cache | fixed |
-| [481](481-large-values-pass-the-bound.md) | A flood of large values passes the memory bound | partly fixed |
-| [482](482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
-| [506](506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | fixed |
-| [558](558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
-| [559](559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
-| [514](514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | fixed |
-| [399](399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
-| [400](400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
-| [401](401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |
-| [402](402-scattered-damage-stops-a-segment.md) | Damage in three different leaves stopped a whole segment | fixed |
-| [403](403-more-shards-refuse-puts.md) | Raising `--shards` made a healthy cluster refuse puts | fixed |
-| [398](398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
-| [381](381-proxy-swallows-later-writes.md) | A stolen proxy got puts confirmed and not stored | fixed |
-| [388](388-acts-without-an-audit-entry.md) | Some acts left no entry in the audit trail | fixed, and `hold` from format 9 on |
-| [389](389-proxies-blur-the-audit-trail.md) | A proxy hid behind another, and a flood folded the entries of others | fixed |
-| [391](391-callers-use-up-a-proxys-sessions.md) | The callers of one depot used up the sessions of a proxy | fixed |
-| [435](435-retry-off-a-proxy-ends-as-unknown.md) | A retry that left its proxy ended as unknown | fixed |
-| [445](445-one-party-takes-every-place.md) | A burst of range deletes got those of others refused | fixed |
-| [446](446-answer-without-tls.md) | A machine with TLS answered in plain text | fixed |
-| [437](437-refused-range-delete.md) | A refused range delete dropped expired records from a backup | fixed |
-| [438](438-retention-hides-deletes.md) | A refused or cancelled retention hid deletes from a backup | fixed |
-| [439](439-old-backup-drops-expired-records.md) | A backup that `ddb46317` began still dropped expired records | fixed |
-| [440](440-restore-takes-an-earlier-point.md) | A restore took an earlier point unasked | fixed |
-| [441](441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
-| [442](442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
-| [443](443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
-| [447](447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | fixed in format 10 |
-| [362](362-first-feed-stops-at-a-dead-range.md) | A first feed held back all keys behind a dead range | fixed |
-| [371](371-feed-stays-with-a-cut-off-machine.md) | A Python or gRPC feed stayed with a machine or a proxy that was cut off | fixed |
-| [372](372-where-stays-with-a-cut-off-machine.md) | `where` stayed with a machine that was cut off | fixed |
-| [373](373-python-streams-ignore-the-timeout.md) | Python's feeds, counts and exports ignored the timeout, and hung beyond 200 streams | fixed |
-| [374](374-feed-never-ends-with-a-large-cursor.md) | Python's feed never ended once its cursor passed 4 MiB | fixed |
-| [375](375-dead-range-holds-up-async-client.md) | Through one `AsyncClient`, a dead range got a healthy range's puts refused | fixed |
-| [376](376-python-believes-cut-off-machines.md) | With one zone cut off, new Python clients were refused keys that were served | fixed |
-| [377](377-python-put-many-blames-sound-records.md) | One huge value made `put_many` call sound records invalid | fixed |
-| [415](415-clients-trust-a-retired-authority.md) | Running clients went on trusting a retired authority | fixed |
-| [416](416-python-where-outlasts-its-timeout.md) | While a range was down, Python's `where` waited anew for each page | fixed |
-| [448](448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
-| [449](449-seed-ends-in-a-fork.md) | `status` took a transfer of the lead for an election, and a seed's judge allowed no fork | fixed |
-| [505](505-no-fork-advised-while-groups-serve.md) | `status` advised no fork while the groups served | fixed |
-| [509](509-drained-survivor-leaves-a-fork.md) | `fork` can end as unfinished if one of its machines is being drained | fixed |
-| [494](494-overload-is-shed-late.md) | A client takes about five seconds to begin refusing an overload early | open |
-| [495](495-planner-misses-its-earlier-limits.md) | The planner moves more and balances less well than its earlier limits allow | open |
-| [496](496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |
-| [503](503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
-| [504](504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | partly fixed |
-| [543](543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | fixed |
-| [544](544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | fixed |
-| [546](546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
-| [554](554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |
-| [300, 301](../reading-of-the-last-changes.md#shown-and-mended) | One caller's invented receipts got others refused | fixed |
-| [107](../real-networks.md) | Silent addresses, slow names, unfit certificates, cancelled calls, forks and SIGHUP stopped a sound cluster or its callers | fixed |
 | [331](331-overlapping-prunes.md) | Overlapping prunes destroyed a backup | fixed |
 | [332](332-finished-backup-overwritten.md) | A second run overwrote a finished backup | fixed |
 | [333](333-delete-drops-expired-records.md) | One delete dropped expired records from a backup | fixed |
@@ -268,6 +176,17 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [349](349-mistyped-bucket-setting.md) | `backup` panicked at a mistyped setting of S3 | fixed |
 | [350](350-interrupted-first-feed.md) | After an interrupted first read, the feed missed deletes | fixed |
 | [351](351-cursor-passes-undelivered-lines.md) | `changes` saved its cursor before its lines were safe | fixed |
+| [352](352-cut-off-group-expires.md) | A group that was cut off removed records by a lifted retention | fixed |
+| [353](353-index-swept-before-its-records.md) | The index lost entries whose records were still there | fixed |
+| [354](354-leaves-taken-back-unindexed.md) | Leaves that a giver took back were never indexed | fixed |
+| [355](355-entries-become-records.md) | Entries of the index became records | fixed |
+| [356](356-blocked-index-hides-records.md) | A record that blocked the index was hidden or dropped | fixed |
+| [357](357-lost-entries-forgotten.md) | A drain forgot that entries had been given up | fixed from format 9 on |
+| [358](358-where-vouches-too-far.md) | A partial answer vouched for a time that the index had not reached | fixed |
+| [359](359-scan-with-a-wild-time.md) | A scan that was dated in nanoseconds was left out | fixed |
+| [360](360-slow-clock-lowers-restored-revisions.md) | One slow clock gave restored records lower revisions | fixed |
+| [361](361-index-repeats-its-work.md) | The index did its work again for each debt | fixed |
+| [362](362-first-feed-stops-at-a-dead-range.md) | A first feed held back all keys behind a dead range | fixed |
 | [363](363-edited-export-loses-values.md) | An export with one more column was imported with its values emptied | fixed |
 | [364](364-records-taken-for-a-title.md) | `import` skipped records as a title | fixed |
 | [365](365-utc-plus-one.md) | `--time-zone UTC+1` stored every record two hours late | fixed |
@@ -276,18 +195,40 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [368](368-python-selection.md) | Python's `Selection` was empty at its second use, and read `"17"` as two depots | fixed |
 | [369](369-import-merges-records.md) | `import` merged rounded parcel ids, and a leap second with the one before it | fixed |
 | [370](370-date-as-a-bound.md) | A date as a bound took every later depot | fixed |
+| [371](371-feed-stays-with-a-cut-off-machine.md) | A Python or gRPC feed stayed with a machine or a proxy that was cut off | fixed |
+| [372](372-where-stays-with-a-cut-off-machine.md) | `where` stayed with a machine that was cut off | fixed |
+| [373](373-python-streams-ignore-the-timeout.md) | Python's feeds, counts and exports ignored the timeout, and hung beyond 200 streams | fixed |
+| [374](374-feed-never-ends-with-a-large-cursor.md) | Python's feed never ended once its cursor passed 4 MiB | fixed |
+| [375](375-dead-range-holds-up-async-client.md) | Through one `AsyncClient`, a dead range got a healthy range's puts refused | fixed |
+| [376](376-python-believes-cut-off-machines.md) | With one zone cut off, new Python clients were refused keys that were served | fixed |
+| [377](377-python-put-many-blames-sound-records.md) | One huge value made `put_many` call sound records invalid | fixed |
 | [377](377-failed-import-denies-its-changes.md) | A failed `import` said that nothing was changed | fixed |
 | [378](378-invented-receipt-refuses-others.md) | One invented receipt got other callers refused | fixed |
 | [379](379-add-only-role-deletes.md) | An add-only role could send a delete | fixed |
 | [380](380-empty-variable-cancels-the-file.md) | An empty variable cancelled `tls` or `cluster-id` in the settings file | fixed |
+| [381](381-proxy-swallows-later-writes.md) | A stolen proxy got puts confirmed and not stored | fixed |
 | [382](382-two-commands-on-one-authority.md) | Two `cert` commands at once could destroy the authority's key | fixed |
 | [383](383-small-requests-stall-a-machine.md) | One scanner's fills or feed requests stalled whole machines | fixed |
 | [384](384-count-freezes-the-gateway.md) | A reader's counts froze the gateway | fixed |
 | [385](385-requests-pass-the-memory-bound.md) | Cursors, lists of depots and replies to `where` passed the memory bound | fixed |
 | [386](386-connection-outlives-its-intermediate.md) | Connections outlived an expired intermediate | fixed |
 | [387](387-exported-text-becomes-formulas.md) | `scan --csv` turned users' text into formulas | fixed |
+| [388](388-acts-without-an-audit-entry.md) | Some acts left no entry in the audit trail | fixed, and `hold` from format 9 on |
+| [389](389-proxies-blur-the-audit-trail.md) | A proxy hid behind another, and a flood folded the entries of others | fixed |
+| [390](390-callers-word-raises-alarms.md) | A caller's word raised alarms, and silenced one | fixed in format 9 |
+| [391](391-callers-use-up-a-proxys-sessions.md) | The callers of one depot used up the sessions of a proxy | fixed |
+| [392](392-flipped-bit-between-machines.md) | Without TLS, a flipped bit was stored | fixed |
 | [393](393-endless-retention.md) | One roster entry crashed every machine, at every start | fixed |
 | [394](394-index-build-fills-memory.md) | Building the parcel index made every group refuse puts | fixed |
+| [395](395-index-sweep-stalls-requests.md) | Retention of a sealed index failed other depots' requests | fixed |
+| [396](396-retention-wedges-full-disks.md) | A shorter retention wedged full disks that held segments | fixed |
+| [397](397-import-spends-a-full-followers-reserve.md) | An import used up a full follower's reserve | fixed |
+| [398](398-index-build-passes-the-memory-bound.md) | The index's build took nodes to twice their memory bound | fixed |
+| [399](399-short-scans-pass-the-memory-bound.md) | Short scans of sealed records passed the memory bound | fixed |
+| [400](400-import-makes-giant-segments.md) | An import between sealed records made giant segments | fixed |
+| [401](401-deleted-records-keep-their-room.md) | Records that were deleted one by one kept their room | fixed |
+| [402](402-scattered-damage-stops-a-segment.md) | Damage in three different leaves stopped a whole segment | fixed |
+| [403](403-more-shards-refuse-puts.md) | Raising `--shards` made a healthy cluster refuse puts | fixed |
 | [404](404-empty-leaver-is-ready.md) | `/readyz` said 200 of an empty voter that was being drained | fixed |
 | [405](405-statefulset-update-stops-two.md) | An update of the StatefulSet stopped a second machine | fixed |
 | [406](406-adding-machines-pages.md) | Adding machines paged for refused keys | fixed |
@@ -295,105 +236,274 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [408](408-finalize-overlooks-callers.md) | `finalize` overlooks callers that it shuts out | fixed |
 | [409](409-advice-that-does-not-help.md) | Three messages gave advice that did not help | fixed |
 | [410](410-misspelt-variable-is-ignored.md) | A misspelt variable was ignored | fixed |
+| [411](411-unfinished-copy-is-not-salvaged.md) | A recovery destroyed a survivor's unfinished copy | fixed |
+| [412](412-recovery-stores-a-failed-claim.md) | A recovery stores a claim that had failed | fixed, but for the fault model |
+| [413](413-laggard-drops-the-last-copy.md) | A lagging member dropped the last copy of a leaf | fixed |
 | [414](414-standing-aside-fails-livez.md) | A machine that stood aside failed `/livez` | fixed |
+| [415](415-clients-trust-a-retired-authority.md) | Running clients went on trusting a retired authority | fixed |
+| [416](416-python-where-outlasts-its-timeout.md) | While a range was down, Python's `where` waited anew for each page | fixed |
 | [417](417-records-left-in-tmpdir.md) | A killed prune or restore left records in `TMPDIR` | fixed |
 | [418](418-finalize-beside-the-last-release.md) | `finalize` split a cluster that still had machines of `ddb46317` | fixed |
 | [419](419-import-ignores-edits-beside-hex.md) | `import` ignored edits beside `key_hex` and `value_hex` | fixed |
 | [420](420-import-drops-nulls.md) | `--extra-fields keep` dropped fields that were null | fixed |
 | [421](421-long-pipe-is-imported-unvalidated.md) | A long pipe was imported before its bad line was met | fixed |
+| [422](422-ignored-signals-end-a-command.md) | A command died of signals that it should have ignored | fixed |
+| [423](423-library-retries-end-early.md) | A gRPC library stopped retrying after its second attempt | fixed |
 | [424](424-feed-tears-a-line.md) | An interrupted `changes` left half a line | fixed |
 | [425](425-spreadsheet-changes-an-export.md) | An export that a spreadsheet had only opened and saved came back changed | fixed |
 | [426](426-import-misreads-joined-files.md) | `import` misread joined files, padded headers and rounded numbers in JSON | fixed |
 | [427](427-two-feeds-share-a-cursor.md) | Two runs of `changes` could share a cursor | fixed |
 | [428](428-fork-beside-an-earlier-release.md) | `fork` stopped halfway at a survivor of the earlier release | fixed |
+| [429](429-interrupted-command-waits-for-nothing.md) | An interrupted command that had sent nothing waited out its timeout | fixed |
+| [430](430-old-gateways-ignore-deadlines.md) | A gateway of an earlier release ignores the deadline of a gRPC write | fixed |
+| [431](431-loopback-is-taken-for-a-trial.md) | On loopback, any cluster served a caller that named none | fixed |
+| [432](432-shards-refuse-sound-deadlines.md) | Nodes with shards refused deadlines that had not passed | fixed |
+| [433](433-first-put-after-a-recovery.md) | The first put of a client that was idle through a recovery ended as unknown | fixed |
+| [434](434-paused-proxy-revives-a-deadline.md) | A paused proxy revived a deadline that had passed | fixed |
+| [435](435-retry-off-a-proxy-ends-as-unknown.md) | A retry that left its proxy ended as unknown | fixed |
+| [436](436-older-history-serves.md) | Of two histories, the older could serve | fixed |
+| [437](437-refused-range-delete.md) | A refused range delete dropped expired records from a backup | fixed |
+| [438](438-retention-hides-deletes.md) | A refused or cancelled retention hid deletes from a backup | fixed |
+| [439](439-old-backup-drops-expired-records.md) | A backup that `ddb46317` began still dropped expired records | fixed |
+| [440](440-restore-takes-an-earlier-point.md) | A restore took an earlier point unasked | fixed |
+| [441](441-follower-without-a-manifest.md) | A follower was silent when its manifest was gone | fixed |
+| [442](442-another-run-finishes-first.md) | A follower ended if another run finished the full copy first | fixed |
+| [443](443-late-note-of-the-last-link.md) | A late request broke the next backup in its place | fixed |
 | [444](444-time-format-misreads.md) | `--time-format` misread a literal Z, and a month in place of the minute | fixed |
+| [445](445-one-party-takes-every-place.md) | A burst of range deletes got those of others refused | fixed |
+| [446](446-answer-without-tls.md) | A machine with TLS answered in plain text | fixed |
+| [447](447-honest-or-stolen-proxy.md) | A group cannot always tell an honest proxy from a stolen one | fixed in format 10 |
+| [448](448-python-waits-for-ever-for-a-retry.md) | Python's blocking client could wait for ever for a retry | fixed |
+| [449](449-seed-ends-in-a-fork.md) | `status` took a transfer of the lead for an election, and a seed's judge allowed no fork | fixed |
+| [450](450-merge-overwrites-a-later-write.md) | After an attempt at bug 41, `restore --merge` replaced a newer value with an older one | fixed |
+| [451](451-repair-passes-through-two-voters.md) | A repair passed through two voters, and one more kill stopped the group | fixed |
+| [452](452-recovery-drops-a-conditional-write.md) | A recovery set back a confirmed conditional write | fixed |
+| [453](453-stash-drops-records-of-the-former-index.md) | A stash left out records in the index's former range | fixed |
+| [454](454-old-node-stands-aside-alone.md) | An older history served on if the later disk ran the last release | fixed |
 | [455](455-proxy-raises-revisions.md) | Any proxy could take a group's revisions to their ceiling | fixed |
 | [456](456-restoring-computers-clock.md) | A fast clock on the computer that restores can later lower revisions | fixed, but for the fault model |
-| [458](458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
-| [466](466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
-| [471](471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |
-| [472](472-restarting-survivor-is-given-up.md) | The advised command gave up a restarting survivor at once | fixed |
-| [473](473-second-fork-is-refused.md) | A second fork refused a survivor that had not heard the first one end | fixed |
-| [474](474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | fixed in format 10 |
-| [475](475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
-| [493](493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
-| [500](500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
 | [457](457-expired-line-stops-an-import.md) | While the roster's group is down, an expired line stops an import | fixed |
+| [458](458-old-survivor-gives-entries-as-records.md) | A survivor of the earlier release gives index entries as records | fixed |
 | [459](459-backup-obeys-a-range-delete-late.md) | A following backup obeyed a range delete late | fixed |
-| [476](476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed |
-| [512](512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | fixed |
-| [485](485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
-| [507](../keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
-| [520](520-recovery-waits-at-each-damaged-place.md) | A recovery waited three seconds at each damaged place | fixed |
-| [521](521-open-recovery-enrols-nobody.md) | Only a fork could finish a recovery, with six of seven machines up | fixed |
-| [524](524-stale-group-hides-anothers-records.md) | A scan missed a key that was put after the parcel index was turned off | fixed |
-| [508](508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | partly fixed |
 | [460](460-feeds-that-share-a-file.md) | Two feeds that appended to one file lost lines | fixed |
 | [461](461-literal-zones-and-fields.md) | The fix of bug 444 misread other formats | fixed |
 | [462](462-emptied-cell-is-ignored.md) | `import` ignores an emptied cell beside its hexadecimal form | fixed |
 | [463](463-retiring-group-gives-receipts.md) | A drain could make `where` report a false rollback | fixed |
 | [464](464-check-miscounts-records.md) | `check` miscounted records that were sealed while it read | fixed |
+| [465](465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
+| [466](466-older-copy-goes-by-an-earlier-build.md) | An older copy mistook index entries and records for each other | fixed |
+| [467](467-full-follower-stops-relief.md) | One full disk took the other machines past their memory bound | fixed |
+| [468](468-full-follower-stops-sealing.md) | One full disk of three had every put refused | fixed |
+| [471](471-no-command-reads-a-drained-machine.md) | No command read a drained machine's copy once no member was left | fixed |
+| [472](472-restarting-survivor-is-given-up.md) | The advised command gave up a restarting survivor at once | fixed |
+| [473](473-second-fork-is-refused.md) | A second fork refused a survivor that had not heard the first one end | fixed |
+| [474](474-drained-machine-waits-for-a-member.md) | A drained machine runs on if no member confirms its removal | fixed in format 10 |
+| [475](475-revert-ignores-an-unfinished-copy.md) | `delete --unreadable` ignored a laggard's unfinished copy | fixed |
+| [476](476-horizon-goes-back.md) | An increment dropped expired scans after a clock went back | fixed |
 | [477](477-restore-from-s3-hangs.md) | A restore from S3 hung if the backup had many increments | fixed |
+| [478](478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
+| [479](479-refused-drain-exits-as-bad-input.md) | A drain that lost a race with another exited as for bad input | fixed |
+| [480](480-index-build-stands-still.md) | The index's build stood still on nodes with a small cache | fixed |
+| [481](481-large-values-pass-the-bound.md) | A flood of large values passes the memory bound | partly fixed |
+| [482](482-overload-keeps-edges-on-filling-disks.md) | An overloaded cluster left edges on a disk that was short of room | fixed |
+| [483](483-drained-machine-with-another-history.md) | A drained machine kept the last copy, and `status` said that all was well | fixed |
+| [484](484-steps-for-two-histories.md) | The steps for two histories could not back up the later one | fixed |
+| [485](485-partial-backup-through-a-proxy.md) | A partial backup through a proxy left out live ranges | fixed |
 | [486](486-more-times-as-bounds.md) | `delete --to now` emptied every later depot | fixed |
 | [487](487-wild-time-has-no-depot.md) | `count --by depot` left out a scan with a wild time | fixed |
 | [488](488-import-misreads-more-times.md) | `import` misread more literal zones and dates | fixed |
 | [489](489-damage-hides-a-response.md) | A flipped bit could hide a whole response from the Python client | fixed |
-| [513](513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | fixed |
-| [478](478-line-joined-to-another-feeds.md) | A feed joined a line to one that another feed had left unfinished | fixed |
-| [515](515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
 | [490](490-slow-link-fails-large-calls.md) | Large calls failed over a slow link | fixed, but for one very large value |
+| [492](492-drain-misses-its-cancellation.md) | A waiting `drain` did not notice that it was cancelled | fixed |
+| [493](493-last-copy-counts-as-no-records.md) | `status` said that a last copy had about 0 records | fixed |
+| [494](494-overload-is-shed-late.md) | A client takes about five seconds to begin refusing an overload early | open |
+| [495](495-planner-misses-its-earlier-limits.md) | The planner moves more and balances less well than its earlier limits allow | open |
+| [496](496-idle-machines-send-too-much.md) | An idle machine sends 11 envelopes a second, where the limit was under ten | open |
+| [497](497-standing-aside-does-not-spread.md) | Standing aside did not reach every shard and machine | fixed |
+| [498](498-later-machine-taken-for-a-twin.md) | A machine of the later history was taken for a twin | fixed |
+| [499](499-later-disk-fences-restored-machines.md) | A returning later disk fenced the restored machines | fixed |
+| [500](500-restart-stashes-deleted-records.md) | A survivor's restart stashed deleted records, and the advised merge brought them back | fixed |
+| [501](501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
+| [503](503-requests-fail-after-a-host-fails.md) | When a host of a busy cluster fails, requests can fail although the survivors can carry the load | partly fixed |
+| [504](504-overload-of-slow-cores-is-forwarded.md) | Near its peak, a cluster on slow cores sometimes forwards too many requests and serves too few | partly fixed |
+| [505](505-no-fork-advised-while-groups-serve.md) | `status` advised no fork while the groups served | fixed |
+| [506](506-large-index-builds-slowly.md) | The build of a large index slows tenfold, and a retention passes the memory bound | fixed |
+| [507](../keys-that-read-as-scans.md) | Retention takes a binary key for a scan's | open |
+| [508](508-both-clocks-are-ahead.md) | A record expires early if both clocks are ahead | partly fixed |
+| [509](509-drained-survivor-leaves-a-fork.md) | `fork` can end as unfinished if one of its machines is being drained | fixed |
+| [510](510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
+| [511](511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
+| [512](512-range-delete-during-a-full-copy.md) | A backup can miss a range delete during its full copy | fixed |
+| [513](513-idle-feed-reports-a-delete.md) | An idle feed reports a delete in the index's range | fixed |
+| [514](514-index-group-is-copied-slowly.md) | A group of the index is copied slowly after a burst | fixed |
+| [515](515-prune-ends-at-a-broken-connection.md) | A prune ended at one broken connection to S3 | fixed |
+| [516](516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | fixed |
+| [517](517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | fixed |
+| [518](518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
+| [519](519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |
+| [520](520-recovery-waits-at-each-damaged-place.md) | A recovery waited three seconds at each damaged place | fixed |
+| [521](521-open-recovery-enrols-nobody.md) | Only a fork could finish a recovery, with six of seven machines up | fixed |
 | [522](522-shards-hide-a-range-delete.md) | With shards, an increment missed a range delete | fixed |
 | [523](523-lifted-retention-hides-deletes.md) | After a retention was lifted, deletes of some live scans missed the backup | fixed |
+| [524](524-stale-group-hides-anothers-records.md) | A scan missed a key that was put after the parcel index was turned off | fixed |
+| [525](525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
+| [526](526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
+| [527](527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
+| [528](528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
+| [529](529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
+| [530](530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
 | [531](531-retention-ends-after-a-leap.md) | After a recovery, a change of the retention hid deletes from a backup | fixed |
 | [532](532-ended-retention-hides-deletes.md) | A retention that had long ended, or was refused, hid deletes from a backup | fixed |
 | [533](533-merged-scan-stays.md) | A scan that was merged back and deleted stayed in the backup | fixed |
 | [534](534-follower-asks-a-drained-machine.md) | A following backup failed every other pass once its first machines had gone | fixed |
 | [535](535-late-retention.md) | A backup dropped scans that a late retention had removed | fixed |
 | [536](536-trail-lacks-a-retention.md) | An increment that read only new disks' trails dropped expired scans | fixed from format 9 on |
+| [537](537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |
 | [538](538-links-repeat-every-depot.md) | Under a retention, every link of a backup had a range for each depot | fixed |
 | [539](539-dropped-expiry-spares-live-scans.md) | Once a note of an expiry was dropped, deleted live scans were restored | fixed |
 | [540](540-notes-outgrow-their-bounds.md) | Notes of removals could outgrow a node's memory and a full disk's reserve | fixed |
 | [541](541-delete-during-the-changeover.md) | A backup missed a delete just before it copied what a retention had left | fixed from format 9 on |
+| [542](542-partial-backup-skips-a-segment.md) | One damaged leaf made a partial backup leave out its whole segment | fixed |
+| [543](543-waiting-scans-hold-up-a-connection.md) | Scans that wait for a dead group hold up their connection's other requests | fixed |
+| [544](544-probation-on-a-shared-disk.md) | Machines that share a saturated disk put each other on probation | fixed |
+| [546](546-moving-edges-cost-forwards.md) | Too many requests are forwarded when right edges move | fixed |
+| [547](547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |
+| [548](548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
+| [549](549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
 | [550](550-damaged-leaf-holds-back-a-backup.md) | One damaged leaf kept a continued backup from saving the keys after it | fixed |
 | [551](551-kept-replica-with-a-damaged-page.md) | `remains --save` left out the sound pages of a kept replica's damaged leaf | fixed |
-| [542](542-partial-backup-skips-a-segment.md) | One damaged leaf made a partial backup leave out its whole segment | fixed |
-| [465](465-bench-serves-late-answers.md) | `bench` counted an answer that came after its timeout as served | fixed |
-| [501](501-reused-number-hides-an-act.md) | A caller that reused its numbers erased again with no audit entry | fixed |
-| [510](510-one-party-fills-a-leader.md) | One party's large values got another's writes refused | fixed |
-| [511](511-summaries-fill-the-trail.md) | Summaries could leave the audit trail no room for entries | fixed |
-| [528](528-disks-in-turn-lose-the-trail.md) | Replacing the disks in turn lost the audit trail | fixed |
-| [529](529-drained-machine-speaks-for-the-cluster.md) | A drained machine of an old release spoke for the cluster | fixed |
-| [530](530-imports-shut-each-other-out.md) | Two imports of one input shut each other out | fixed |
-| [537](537-parked-write-ends-as-unknown.md) | A forwarded write that waited for a first commit ended as unknown | fixed |
-| [516](516-repeated-command-has-one-entry.md) | A command that is repeated under its old number has one audit entry | fixed |
-| [517](517-flood-through-many-machines.md) | A flood through many machines gets others' writes refused | fixed |
-| [518](518-delete-to-a-word.md) | `delete --to null` emptied every later depot | fixed |
-| [519](519-literal-offset-is-ignored.md) | `import` ignored a literal offset in a time's format | fixed |
-| [525](525-lagging-leader-takes-late-writes.md) | A leader whose clock lagged took writes that had been given up | fixed |
-| [526](526-long-link.md) | Over a long link, clients never reached a healthy cluster | fixed |
-| [527](527-go-example-reads-certificates-once.md) | The Go example read its certificates once | fixed |
-| [547](547-stale-scan-beside-a-replaced-process.md) | A simulated scan returned an old value after an image was restored beside a replaced process | fixed |
 | [552](552-status-overlooks-an-interrupted-finalize.md) | `status` said that all was well after an interrupted finalize | fixed |
 | [553](553-old-release-is-taken-for-a-partition.md) | `status` blamed the network for a machine of the last release | fixed |
+| [554](554-forgotten-write-loses-its-cause.md) | A forgotten write lost its cause if its first attempt was answered last | fixed |
 | [555](555-unanswered-greeting.md) | A cut during a greeting parted two machines for good | fixed |
 | [556](556-feed-stops-within-a-replaced-range.md) | A feed that stopped within a replaced range lost records from its copy | fixed |
 | [557](557-time-format-ignores-a-part.md) | `import` ignored a part of some time formats | fixed |
-| [548](548-copy-of-a-shared-dictionary.md) | A Python call raised `RuntimeError` beside other threads' calls | fixed |
-| [549](549-first-relayed-write-has-no-deadline.md) | A new client's write had no deadline if it came with an id | fixed |
-| [566](566-activation-recorded-before-the-seal.md) | A machine that was not sealed recorded an activation | fixed |
-| [567](567-lagging-member-taken-for-another-history.md) | A member that has lagged since a `vouch` is taken for another history | open |
+| [558](558-tls-clients-reconnect-at-once.md) | Requests fail while thousands of TLS clients reconnect | open |
+| [559](559-undated-writes-are-refused.md) | A Python write without a deadline is refused although its caller still waits | fixed |
 | [560](560-snapshot-amends-a-missing-segment.md) | A snapshot amends a segment that the replica lacks | fixed |
 | [561](561-image-from-just-after-a-vouch.md) | A replica from just after a `vouch` waited for ever | fixed |
 | [562](562-outage-hides-the-keys-after-damage.md) | After an outage, two damaged leaves kept a following backup from saving the keys after them | fixed |
 | [563](563-increment-gives-up-within-damage.md) | `backup --incremental` never got past a long run of damaged leaves | fixed |
 | [564](564-greeting-shares-the-dials-deadline.md) | Without TLS, machines over about 1.25 s apart never linked | fixed |
 | [565](565-old-reader-misses-a-delete.md) | During an upgrade, a feed missed a delete for good | fixed |
+| [566](566-activation-recorded-before-the-seal.md) | A machine that was not sealed recorded an activation | fixed |
+| [567](567-lagging-member-taken-for-another-history.md) | A member that has lagged since a `vouch` is taken for another history | open |
+| [568](568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | fixed |
 | [569](569-shards-keep-uneven-seats.md) | After a repair, one shard kept a seat too many and another one too few | fixed in format 9 |
 | [570](570-increment-stops-among-dead-ranges.md) | `backup --incremental` never got past a long run of ranges that were down | fixed |
 | [571](571-increment-outlasts-a-flapping-machine.md) | `backup --incremental` did not end while a machine came and went | fixed |
-| [568](568-new-connection-lapses-writes.md) | A busy Python client's writes failed when it opened another connection | fixed |
-| [630](630-released-snapshot-is-listed.md) | A released snapshot is still listed, if its keys have moved | open |
-| [641](641-late-replies-are-dropped.md) | Replies that come late to slow readers are dropped | open |
-| [660](660-chores-outrun-a-slow-group.md) | Expiry and merges outrun a group that applies its log slowly | open |
+| [630](630-released-snapshot-is-listed.md) | A released snapshot is still listed | fixed |
+| [641](641-late-replies-are-dropped.md) | Replies that come late to slow readers are dropped | fixed |
+| [660](660-chores-outrun-a-slow-group.md) | Expiry and merges outrun a group that applies its log slowly | fixed |
 | [661](661-stalls-after-twins.md) | A group stops, or a drain does not end, after a machine has had twins | open |
-| [680](680-flood-of-lookups-by-parcel.md) | An overload of lookups by parcel is not shed | open |
+| [680](680-flood-of-lookups-by-parcel.md) | Too many lookups by parcel all fail, and take other requests with them | open |
+| [701](701-put-into-a-dropped-table.md) | A put was confirmed into a table that had been dropped and made again | fixed |
+| [702](702-crash-undoes-a-table-drop.md) | A crash made machines forget a drop that they had confirmed | fixed |
+| [703](703-where-shows-other-tables.md) | `where` showed the records of other tables | fixed |
+| [704](704-forged-proof-reads-any-table.md) | An edited `proof` read any record of any table | fixed |
+| [705](705-selection-by-depot-in-a-table-of-bytes.md) | A feed or a count by depot in a table of bytes was empty, and said that it was complete | fixed |
+| [706](706-final-refusals-from-an-old-roster.md) | A machine that was cut off gave final refusals from its old roster | fixed |
+| [707](707-stale-where-hides-a-rollback.md) | A stale `where` told a client that its rolled-back scan had never been there | fixed |
+| [708](708-broken-link-makes-where-partial.md) | One broken link made `where` wait out its timeout and end partial | fixed |
+| [709](709-grpc-where-at-a-cut-off-machine.md) | GRPC's `Where` said OK with no scans at a machine that was cut off | fixed |
+| [710](710-watermark-is-lost-with-its-host.md) | A restart of the roster's leader made every stale `where` partial while a range was down | fixed |
+| [711](711-drop-makes-where-partial.md) | Dropping a large table made `where` stall and exit with 3 | fixed |
+| [712](712-dropped-table-stays-in-a-cold-leaf.md) | A dropped table's records stayed in a leaf that was not in memory | fixed |
+| [713](713-atomic-write-judged-as-one-put.md) | An atomic write was judged as if it were one put | fixed |
+| [714](714-audit-lists-a-refused-delete.md) | The audit trail listed a delete in another table that no role had allowed | fixed |
+| [715](715-keys-of-tables-are-printed-with-their-prefix.md) | A table's keys were printed with their internal prefix | fixed |
+| [716](716-follower-misses-tables.md) | A follower took its tables from a machine that was cut off | fixed |
+| [717](717-point-has-later-tables.md) | A point of one moment had the tables of a later one | fixed |
+| [718](718-old-follower-leaves-out-tables.md) | A follower of `49cb1986` left out every table | fixed |
+| [719](719-old-proxy-behind-a-new-one.md) | `finalize` overlooked an old proxy behind a new one | fixed |
+| [720](720-old-prune-strips-a-backup.md) | A prune by `49cb1986` erased the tables' names and the revoked names | fixed |
+| [721](721-paused-prune-removes-another-backup.md) | A paused prune removed the increments of a new backup | fixed |
+| [722](722-restore-takes-another-tables-point.md) | A restore took the old point of one that had restored a table | fixed |
+| [723](723-repeated-restore-leaves-half-a-table.md) | A repeated restore left half a table, or could not go on | fixed |
+| [724](724-repeated-delete-hides-the-first.md) | A repeated delete hid the first from a point | fixed |
+| [725](725-printed-ranges-do-not-merge.md) | The ranges that we printed did not work in the merge that we advised | fixed |
+| [726](726-restore-revokes-nobody.md) | `restore` revoked nobody after a rotation, or beside a prune | fixed |
+| [727](727-sound-backup-is-refused.md) | `restore` refused a backup that `--verify` had called sound | fixed |
+| [728](728-no-exception-for-a-table.md) | A point named no exception for a table's expired records | fixed |
+| [729](729-restore-denies-making-tables.md) | `restore` said that nothing was changed after it had made tables | fixed |
+| [730](730-renewal-ends-a-follower.md) | Renewing its certificate ended a follower | fixed |
+| [731](731-backup-is-cut-in-the-index.md) | Backups were cut inside the parcel index | fixed |
+| [732](732-full-backup-never-ends.md) | One late scan that expired kept a reader's full backup from ending | fixed |
+| [733](733-deletes-end-a-backup.md) | Deletes of expired scans end a backup that has a hold | open |
+| [734](734-failed-prune-fills-the-disk.md) | A prune that ran out of room kept that room | fixed |
+| [735](735-repeated-merge-forgets-a-retention.md) | A repeated merge neither set nor named a table's retention | fixed |
+| [736](736-merge-after-a-fork-removes-records.md) | A merge after a recovery and a fork removed records that nobody had deleted | fixed |
+| [737](737-later-merge-removes-what-an-earlier-restored.md) | After two recoveries, one merge removed what another had restored | fixed |
+| [738](738-renumbered-table-is-a-plain-add.md) | A table with another number than in the backup was merged as a plain add | fixed |
+| [739](739-remains-of-a-lost-table.md) | No command could read the remains of a table that the survivor had never heard of | fixed |
+| [740](740-fork-raises-the-format.md) | A fork raised the format unchecked | fixed |
+| [741](741-crash-loses-a-stash.md) | A crash lost the stash of a recovery that had ended | fixed |
+| [742](742-backup-hides-a-delete.md) | A backup of members that ran on hid their delete from the merge of their remains | fixed |
+| [743](743-finalize-advises-deleting-long-keys.md) | `finalize` advised deleting records that no table could take | fixed |
+| [744](744-recovery-keeps-half-an-atomic-write.md) | A recovery from a survivor that was copying kept half of an atomic write | fixed |
+| [745](745-merged-stash-skips-a-delete.md) | A merged stash made the put of an atomic write and not its delete | fixed |
+| [746](746-refused-act-closes-the-way-back.md) | One refused request kept the earlier release from starting | fixed |
+| [747](747-refused-drain-removed-the-machine.md) | `drain --gone` removed a machine and said that nothing was changed | fixed |
+| [748](748-upgrade-status-overlooks-obstacles.md) | `upgrade status` listed neither a wrong clock nor reserved keys | fixed |
+| [749](749-rewind-destroys-its-snapshot.md) | `rewind` destroyed the snapshot that it was reading | fixed |
+| [750](750-keep-misses-some-of-the-snapshot.md) | A keep succeeds, and a part of the snapshot lapses | fixed |
+| [751](751-keep-at-a-starting-machine-ends-the-snapshot.md) | A keep at a machine that has just started ends the snapshot | fixed |
+| [752](752-new-snapshot-is-too-old-beside-another.md) | A snapshot that has just been given is too old | fixed |
+| [753](753-snapshot-after-a-purge-loses-its-history.md) | A snapshot that is opened soon after a purge loses its history | fixed |
+| [754](754-feed-at-a-snapshot-is-wrong.md) | A feed at a snapshot stops there in silence | fixed |
+| [755](755-purge-leaves-the-value.md) | A purge exited with 0 and left the value in the machines' files | fixed |
+| [756](756-build-stores-a-purged-entry.md) | A build of the index stored a purged scan's entry afterwards | fixed |
+| [757](757-narrow-role-releases-anothers-snapshot.md) | A narrow role works out the id of another's snapshot, and releases it | fixed |
+| [758](758-keep-shows-others-keys.md) | The answer to a keep shows other tenants' keys | fixed |
+| [759](759-slow-answer-opens-a-second-snapshot.md) | A slow or lost answer leaves snapshots that nobody can name | fixed |
+| [760](760-released-snapshot-stays-open.md) | A released snapshot stays open | fixed |
+| [761](761-rewind-names-no-table.md) | `rewind` without `--table` said that nothing was deleted in all keys | fixed |
+| [762](762-cancelled-reads-leave-their-snapshots.md) | Consistent reads that are cancelled or closed leave their snapshots | fixed |
+| [763](763-healthy-ranges-become-gaps.md) | Healthy ranges become gaps | fixed |
+| [764](764-one-caller-gets-others-snapshots-refused.md) | One reader, or one hold a second, gets other callers' snapshots refused | fixed |
+| [765](765-hold-is-ended-with-no-audit-entry.md) | A proxy or a backup ends any hold, and the trail has no entry | fixed |
+| [766](766-snapshot-keeps-other-tables-history.md) | A snapshot of one table keeps the old values of others | fixed |
+| [767](767-consistent-read-of-own-depots-is-denied.md) | A scanner is denied a consistent read of its own depots | fixed |
+| [768](768-rewinds-file-is-torn.md) | A full disk tore the last line of `rewind`'s file | fixed |
+| [769](769-purge-waits-for-a-shared-entry.md) | A purge of one of two scans that share an entry never succeeded | fixed |
+| [770](770-atomic-and-rewind-did-not-wait-out-a-killed-command.md) | `atomic` and `rewind` neither waited out a killed command nor left a note | fixed |
+| [771](771-a-dying-command-passed-for-a-live-one.md) | A dying command passed for a live one, and a full folder took no note | fixed |
+| [772](772-a-cancelled-write-replaced-the-next.md) | A cancelled write replaced the next one, if another was under way | fixed |
+| [773](773-put-many-paired-keys-with-other-values.md) | `put_many` paired keys with other keys' values | fixed |
+| [774](774-a-feed-took-pages-of-an-earlier-walk.md) | A feed took pages that had been fetched for an earlier walk | fixed |
+| [775](775-import-guessed-in-a-table-of-bytes.md) | `import` guessed at separators and headers in a table of bytes | fixed |
+| [776](776-a-key-had-two-forms-in-json.md) | A key of bytes had two forms in JSON | fixed |
+| [777](777-where-missed-the-parcels-of-a-saved-list.md) | `where --file` missed the parcels of a saved list | fixed |
+| [778](778-an-exported-key-lost-its-byte-order-mark.md) | An exported key lost its leading U+FEFF | fixed |
+| [779](779-a-feed-was-complete-too-early-after-a-suspension.md) | A feed said that it was complete too early after a suspension | fixed |
+| [780](780-the-cursor-passed-lines-unread-in-a-tcp-socket.md) | The cursor passed lines that a local reader over TCP had not read | fixed |
+| [781](781-python-aborted-at-its-exit.md) | Python aborted at its exit beside a daemon thread | fixed |
+| [782](782-an-asynchronous-export-stalled-the-event-loop.md) | An asynchronous export stalled the event loop | fixed |
+| [783](783-a-forked-child-forgot-what-its-parent-knew.md) | A forked child forgot what its parent knew | fixed |
+| [784](784-import-refused-an-address-of-three-lines.md) | `import` refused an address of three lines | fixed |
+| [785](785-bench-wrote-among-imported-history.md) | `bench` wrote among imported history | fixed |
+| [786](786-three-flipped-bytes-lose-a-leaf.md) | One damaged byte on each replica loses a whole leaf | fixed |
+| [787](787-one-host-stops-a-group-during-a-move.md) | The loss of one host stops a group during a move | fixed from format 11 on |
+| [788](788-hung-disk-keeps-its-leads.md) | Where syncs are slow, a leader whose disk hangs keeps its groups for seconds | fixed |
+| [789](789-ready-while-behind-or-hung.md) | `/readyz` is 200 on a node that is far behind, or whose disk hangs | fixed |
+| [790](790-long-table-name-stops-a-proxy.md) | One caller's oversized table name stalls all of a proxy's callers | fixed |
+| [791](791-feeds-by-depot-pass-the-bound.md) | Slow feeds by depot take a node past its memory bound | fixed |
+| [792](792-bad-input-passes-the-bound.md) | A bad list of depots, or a forged cursor, takes a node past its memory bound | fixed |
+| [793](793-lookups-at-an-old-snapshot-pass-the-bound.md) | Lookups at an old snapshot take a node past its memory bound | fixed |
+| [794](794-shared-reads-keep-a-drained-node-running.md) | Shared reads keep a drained node running | fixed |
+| [795](795-short-stall-drops-slow-readers-answers.md) | After a short stall, slow readers lose their answers and shut out other callers | fixed |
+| [803](803-a-routes-neighbours-showed-others-keys.md) | A route's neighbours showed others' keys | fixed |
+| [805](805-unknown-recovery-is-refused-as-busy.md) | A request that names an unknown recovery is refused as busy | fixed |
+| [806](806-format-10-was-changed.md) | One upgraded machine makes every machine of `d796e2ab` panic | fixed |
+| [807](807-the-simple-way-lost-a-batch.md) | The manual's simple way lost a batch | fixed |
+| [809](809-a-load-through-a-proxy-placed-no-edge.md) | A load through a proxy placed no edge | fixed |
+| [810](810-clock-does-not-leap-after-a-fork.md) | After a fork or a recovery that lost no keys, no hold counted | fixed |
+| [811](811-a-narrow-role-was-told-of-no-other-machine.md) | A role for some depots was told of no other machine | fixed |
+| [812](812-snapshot-read-of-a-dropped-table.md) | `get --snapshot` and `rewind` found nothing in a table that was made again | fixed |
+| [813](813-backup-without-a-hold-is-refused.md) | A backup without a hold is refused although it lacks nothing | open |
+| [815](815-hung-segment-is-not-supplied.md) | A replica on which a segment's read hangs gives none of it to a repair | fixed |
+| [816](816-bucket-with-object-lock.md) | A backup to a bucket with Object Lock failed at its first file | fixed |
+| [817](817-follower-stands-still-in-silence.md) | A follower stood still in silence | fixed |
+| [819](819-large-past-or-failed-read-costs-history.md) | A large past, or one failed read, costs a snapshot its history | fixed |
+| [820](820-history-of-one-full-disk.md) | A snapshot is too old at one leader, although other replicas have its history | open |
+| [821](821-one-caller-takes-all-places-for-snapshots.md) | One caller can take all the places for snapshots | fixed |
