@@ -16,7 +16,7 @@ A machine looked the name up in its own copy of the roster, and a leader admitte
 
 Each group logs which tables have been dropped, and its leader refuses their writes and lookups by that log. The roster keeps the name taken until every group has reported it. Until then `table drop` exits with 4, and `table create` of that name is refused. [table-drops](../table-drops.md) has the options that lost.
 
-That needs format 11. In format 10, `table drop` exits with 4 if the machines that have not confirmed are a majority of some group, but nothing holds the name.
+That needs format 11. In format 10, `table drop` exits with 4 if the machines that have not confirmed are a majority of some group, and `table create` is then refused by the command (bug [822](822-name-is-used-again-in-format-10.md)).
 
 ## Cost
 

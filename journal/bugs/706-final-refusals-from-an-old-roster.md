@@ -14,7 +14,7 @@ One of three machines was cut off while a table was dropped and made again. A th
 
 ## Fix
 
-`machine/roster_questions.rs` holds such a request while it asks the roster's leader for its edition. "There is no such table" and "the index is off" are final only once that has confirmed the machine's copy. Otherwise the refusal says that the machine may be cut off, which sends every client elsewhere. A name that is listed is confirmed in the same way at most once a second, and is not given out by a machine that hears no majority. Such a machine does not say that an operation needs a later format either.
+`machine/roster_questions.rs` holds such a request while it asks the roster's leader for its edition. "There is no such table" and "the index is off" are final only once that has confirmed the machine's copy. Otherwise the refusal says that the machine may be cut off, which sends every client elsewhere. A name that is listed is confirmed in the same way at most once a second, and is not given out by a machine that reaches no group (bug [823](823-table-is-refused-at-a-machine-without-mates.md)). One that hears no majority does not say that an operation needs a later format either.
 
 Asking only whether the machine hears a majority was not enough: one on the small side of a partition may have a whole group there.
 

@@ -14,7 +14,7 @@ The client turned the refusal into a gap, which suits one that has asked every m
 
 ## Fix
 
-The calls that gateways use pass that refusal on. A machine that may be cut off also refuses a lookup that has found nothing when any of its searches fails, and not only the one for the entries.
+The calls that gateways use pass that refusal on. A machine that may be cut off also refuses a lookup if all of its searches fail, even if it had candidates (bug [825](825-where-gives-up-at-a-machine-without-mates.md)).
 
 ## Cost
 

@@ -134,6 +134,7 @@ impl Stage {
             "sweep-changes" => self.mirror = Mirror::new(true),
             "place-hold" => self.place_hold()?,
             "table" => self.change_table(&mut line)?,
+            "find-table" => seen = Some(self.find_table(&mut line)?),
             "scan-table" => seen = Some(self.scan_table(&mut line)?),
             "scan-stored" => seen = Some(self.scan_stored(&mut line)?),
             "retention" => self.set_retention()?,

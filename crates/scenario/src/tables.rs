@@ -15,6 +15,7 @@ use crate::stage::Stage;
 use crate::{Flop, Result, malformed};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 const RETENTION: Duration = Duration::from_secs(3600);
 
 impl Stage {
@@ -51,6 +52,20 @@ impl Stage {
                 Ok(())
             }
             (result, _) => Err(Flop::Unmet(format!("{request:?} gave {result:?}"))),
+        }
+    }
+
+    /// `find-table NAME => found|refused`. It looks the name up, as a client does before it uses a table.
+    pub fn find_table(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let request = AdminRequest::Tables(Some(line.word()?.into()));
+        let client = self.cast.client(Who::parse(line), &mut self.world)?;
+        let ticket = self.world.submit(client, Op::from(&request), LOOKUP_TIMEOUT);
+        let result = self.wait(ticket)?.result;
+        let seen = if result.is_ok() { "found" } else { "refused" };
+        if line.expectation() == Some(seen) {
+            Ok(seen.into())
+        } else {
+            Err(Flop::Unmet(format!("{request:?} gave {result:?}")))
         }
     }
 

@@ -8,7 +8,6 @@ use rightlink_census::Fleet;
 use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_census::ranges::show_all;
-use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::recovery::{
     Action, Doubt, Doubtful, Failure, LostGroup, Options, Plan, Procedure, Progress, RunId, Waivers,
@@ -178,6 +177,7 @@ impl Driver {
 
 fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
     let none = Catalogue::default();
+    let show = |keys| show_all([keys], tables.unwrap_or(&none)).join(", ");
     match progress {
         Progress::InDoubt(doubts) => {
             for Doubt { key, written, before } in doubts {
@@ -221,11 +221,9 @@ fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
             );
         }
         Progress::Unreadable(keys) => {
-            note(format!("A leaf cannot be read, and is passed over for now: {}", ScanKey::show_range(keys)))
+            note(format!("A leaf cannot be read, and is passed over for now: {}", show(keys)))
         }
-        Progress::GivenUp(keys) => {
-            note(format!("A leaf cannot be read, and is given up: {}", ScanKey::show_range(keys)))
-        }
+        Progress::GivenUp(keys) => note(format!("A leaf cannot be read, and is given up: {}", show(keys))),
         Progress::Doubtful { keys, records, choice } => note(format!(
             "{} {} that a damaged page may have replaced or deleted: {}",
             match choice {
@@ -234,7 +232,7 @@ fn tell(progress: &Progress, tables: Option<&Catalogue>) -> Result {
                 Some(Doubtful::Drop) => "Giving up",
             },
             count(*records, "record"),
-            ScanKey::show_range(keys)
+            show(keys)
         )),
         Progress::OlderCopyGivenUp(machine) => {
             note(format!("{machine} does not answer, so the rest of its older copy is given up."))

@@ -175,6 +175,18 @@ async fn a_dropped_table_is_purged_and_its_clients_never_reach_the_next_of_its_n
     assert!(cluster.run("audit").succeeds().contains("table-drop"));
 }
 
+/// Bug 822: in format 10 no group logs a drop, so machines that have missed one would take the new table's puts into the old one.
+#[test]
+fn in_format_10_no_name_is_used_again_while_a_group_may_have_missed_a_drop() {
+    let cluster = Cluster::of_release(release::FORMAT_10);
+    cluster.run("table create remade --key bytes").succeeds();
+    cluster.run("table drop remade --yes").succeeds();
+    cluster.local.kill(&[2, 3]).unwrap();
+    cluster.run("table create remade --key bytes").fails(3, "may still serve it");
+    cluster.local_command("up").succeeds();
+    cluster.run("table create remade --key bytes").succeeds();
+}
+
 /// Returns the tables with their settings and records.
 fn contents(cluster: &Cluster, tables: &[&str]) -> String {
     let scans = tables.iter().map(|table| cluster.run(&format!("scan --json --table {table}")).succeeds());

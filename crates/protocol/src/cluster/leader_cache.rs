@@ -123,6 +123,10 @@ impl LeaderCache {
         self.leaders.get(&group).and_then(|&(_, shown_at)| shown_at).is_some_and(|at| now - at < FRESH)
     }
 
+    pub fn is_any_fresh(&self, now: Time) -> bool {
+        self.leaders.keys().any(|&group| self.is_fresh(group, now))
+    }
+
     pub fn doubt(&mut self, group: GroupId, now: Time) {
         self.seek(group, now);
     }

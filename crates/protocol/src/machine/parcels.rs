@@ -151,7 +151,7 @@ impl ParcelLookups {
         let Outcome::Failed(failure) = outcome else { return None };
         let lookup = self.reading.get(&id)?;
         let is_fruitless = match failure.kind {
-            FailureKind::Unavailable | FailureKind::Busy if is_cut_off => !lookup.has_found_any(),
+            FailureKind::Unavailable | FailureKind::Busy if is_cut_off => lookup.is_at_last_hope(),
             FailureKind::Unavailable => search == OF_ENTRIES && !lookup.has_candidates(),
             _ => false,
         };

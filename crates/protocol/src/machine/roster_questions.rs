@@ -5,6 +5,7 @@
 //!
 //! Tables must serve while the roster's group is down. So a name is looked up with that confirmation at most once a second, and without
 //! it if none can be had. That is safe, since a name is not used again until [no group serves the old table](crate::ops::tables::drops).
+//! Only a machine that reaches no group at all gives out no name, since it would go on calling a new table dropped.
 
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const PATIENCE: Duration = Duration::from_millis(200);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// For so long after one question, names that are listed are looked up without another.
 const REST: Duration = Duration::from_secs(1);
+/// A machine whose own groups are down asks so many others who leads them, each time that it asks.
+const GROUPS_ASKED: usize = 4;
 const MAX_WAITING: usize = 4096;
 
 /// What a request wants of the roster.
@@ -40,6 +43,8 @@ pub struct RosterQuestions {
     /// These came after the open question was asked.
     waiting: Waiting,
     rests_until: Time,
+    /// Until then, some leader's answer shows that this machine is not cut off.
+    in_touch_until: Time,
 }
 
 struct Question {
@@ -63,12 +68,17 @@ impl RosterQuestions {
     /// Replies to the request, now or after a question.
     pub fn take(&mut self, matter: Matter, asker: (ClientId, u64), replicas: &Replicas, env: &mut Network) {
         let is_listed = matches!(&matter, Matter::Table(name) if env.roster.tables().named(name).is_some());
-        if (is_listed && env.now < self.rests_until) || self.waiting.len() >= MAX_WAITING {
-            let outcome = answer(matter, Verdict::Unconfirmed, replicas, env);
+        let is_cut_off = self.is_cut_off(replicas, env);
+        if (is_listed && !is_cut_off && env.now < self.rests_until) || self.waiting.len() >= MAX_WAITING {
+            let outcome = answer(matter, Verdict::Unconfirmed, is_cut_off, env);
             env.reply(asker.0, asker.1, outcome);
         } else {
             self.waiting.push((matter, asker));
         }
+    }
+
+    fn is_cut_off(&self, replicas: &Replicas, env: &Network) -> bool {
+        env.now >= self.in_touch_until && replicas.has_no_majority(env)
     }
 
     pub fn handle_edition(&mut self, from: MachineId, echo: Start, edition: u64, env: &mut Network) {
@@ -90,10 +100,15 @@ impl RosterQuestions {
                 edition: None,
                 waiting: std::mem::take(&mut self.waiting),
             });
-            let Some(verdict) = question.poll(env) else { return self.open = Some(question) };
+            let is_reached = || question.is_confirmed(env) || env.leader_cache.is_any_fresh(env.now);
+            if replicas.has_no_majority(env) && is_reached() {
+                self.in_touch_until = env.now + REST;
+            }
+            let is_cut_off = self.is_cut_off(replicas, env);
+            let Some(verdict) = question.poll(is_cut_off, env) else { return self.open = Some(question) };
             self.rests_until = question.since + REST;
             for (matter, (client, id)) in question.waiting {
-                let outcome = answer(matter, verdict, replicas, env);
+                let outcome = answer(matter, verdict, is_cut_off, env);
                 env.reply(client, id, outcome);
             }
         }
@@ -101,28 +116,44 @@ impl RosterQuestions {
 }
 
 impl Question {
-    fn poll(&mut self, env: &mut Network) -> Option<Verdict> {
-        let home = env.roster.home();
-        if self.edition.is_some_and(|edition| edition <= env.roster.edition) {
+    fn is_confirmed(&self, env: &Network) -> bool {
+        self.edition.is_some_and(|edition| edition <= env.roster.edition)
+    }
+
+    /// A machine that `seems_cut_off` spends its patience on looking for any leader.
+    fn poll(&mut self, seems_cut_off: bool, env: &mut Network) -> Option<Verdict> {
+        let (home, is_late) = (env.roster.home(), env.now - self.since >= PATIENCE);
+        if self.is_confirmed(env) {
             return Some(Verdict::Confirmed);
-        } else if env.leader_of(home) == Target::Down {
+        } else if env.leader_of(home) == Target::Down && (is_late || !seems_cut_off) {
             return Some(Verdict::LeaderIsDown);
-        } else if env.now - self.since >= PATIENCE {
+        } else if is_late {
             return Some(Verdict::Unconfirmed);
         }
         if env.now >= self.ask_at {
             self.ask_at = env.now + ASK_AGAIN_AFTER;
             env.send_to_leader(home, Message::WhichEdition(self.number));
+            if seems_cut_off {
+                ask_for_leaders(env);
+            }
         }
         env.wake_at(self.ask_at);
         None
     }
 }
 
-fn answer(matter: Matter, verdict: Verdict, replicas: &Replicas, env: &Network) -> Outcome {
+fn ask_for_leaders(env: &mut Network) {
+    let (roster, me) = (env.roster.clone(), env.me);
+    let others = roster.groups.iter().filter(|(_, entry)| !entry.members.contains(&me));
+    for (&group, entry) in env.rng.choose_multiple(others, GROUPS_ASKED) {
+        entry.members.iter().for_each(|&member| env.send(member, Message::WhoLeads(group)));
+    }
+}
+
+fn answer(matter: Matter, verdict: Verdict, is_cut_off: bool, env: &Network) -> Outcome {
     let refusal = match matter {
         Matter::Table(name) => match env.roster.tables().named(&name) {
-            Some(_) if verdict != Verdict::Confirmed && replicas.has_no_majority(env) => return cut_off(),
+            Some(_) if is_cut_off => return cut_off(),
             Some(table) => return AdminReply::Tables(vec![table.clone()]).into(),
             None => no_such_table(&name),
         },

@@ -8,8 +8,9 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use rightlink_census::ranges::show_all;
 use rightlink_census::{Census, Fleet};
-use rightlink_client::{Client, Error, FailureKind, Reason, ScanKey, Until, Update};
+use rightlink_client::{Client, Error, FailureKind, Reason, Until, Update};
 use rightlink_protocol::Format;
 use rightlink_protocol::client::feed::Cursor;
 use rightlink_protocol::roster::Roster;
@@ -270,8 +271,8 @@ impl<'a> Linker<'a> {
             let page = match update {
                 Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
-                    let problem =
-                        format!("{} cannot be read: {}.", ScanKey::show_range(&keys), error.reason());
+                    let keys = show_all([&keys], self.roster.tables()).join(", ");
+                    let problem = format!("{keys} cannot be read: {}.", error.reason());
                     if outage.is_none() {
                         give_up_at = give_up_at.max(Instant::now() + GRACE);
                         outage = Some(Exit::Refused.because(problem));

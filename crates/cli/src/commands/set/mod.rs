@@ -81,6 +81,13 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
             ))
         })?;
     }
+    if let Setting::Table(name, TableChange::Create { .. }) = &setting {
+        require_forgotten(&fleet, &census, name).await.map_err(|problem| {
+            Exit::Refused.because(format!(
+                "an earlier table `{name}` may have been dropped, and {problem} Nothing was changed."
+            ))
+        })?;
+    }
     let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
     // During an election any machine will do, since it passes the request on.
     let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
@@ -93,7 +100,7 @@ pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
         return Err(Exit::Unknown
             .because("the change was accepted, but no machine shows it. See `rightlink status`."));
     }
-    unaware.extend(census.roster.machines.keys().filter(|&&m| !census.is_up(m)).map(|&m| census.address(m)));
+    unaware.extend(silent(&census));
     if !unaware.is_empty() {
         note(format!(
             "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
@@ -138,6 +145,30 @@ async fn await_drop(fleet: &Fleet, id: TableId, timeout: Duration) -> std::resul
         }
         wait::pause(1).await;
     }
+}
+
+fn silent(census: &Census) -> impl Iterator<Item = Address> {
+    census.roster.machines.keys().filter(|&&m| !census.is_up(m)).map(|&m| census.shard_address(m))
+}
+
+/// Says which groups may take the name for a dropped table's. The roster of format 10 keeps no such names, so a silent machine may.
+async fn require_forgotten(fleet: &Fleet, census: &Census, name: &str) -> std::result::Result<(), String> {
+    let tables = census.roster.tables();
+    if census.roster.format() >= Format::V11
+        || tables.named(name).is_some()
+        || tables.dropped_keys().iter().next().is_none()
+    {
+        return Ok(());
+    }
+    let lists_dropped =
+        |roster: &Roster| roster.tables().named(name).is_some_and(|table| tables.has_dropped(table.id));
+    let unless_aware = async |address: Address| match fleet.probe(&address, AdminRequest::Roster).await {
+        Ok(AdminReply::Roster(roster)) if !lists_dropped(&roster) => None,
+        _ => Some(address),
+    };
+    let up = Vec::from_iter(census.up().map(|status| census.shard_address(status.machine)));
+    let unaware = for_each(up, &unless_aware).await.into_iter().flatten().chain(silent(census));
+    require_majorities(census, &Vec::from_iter(unaware))
 }
 
 /// In format 10 no group logs a drop, so the machines that are `unaware` of it must be too few to serve any group.

@@ -46,6 +46,7 @@ pub struct Lookup {
     pub deadline: Time,
     /// The searches of this step that have not ended.
     pub awaited: usize,
+    is_any_answered: bool,
     arrived: Time,
     step: Step,
     /// The scans that may lack their entries.
@@ -89,6 +90,7 @@ impl Lookup {
             build: env.roster.parcel_index(),
             deadline,
             awaited: 0,
+            is_any_answered: false,
             arrived: env.now,
             step: Step::Entries,
             unindexed: Vec::new(),
@@ -150,8 +152,11 @@ impl Lookup {
         !self.candidates.is_empty()
     }
 
-    pub fn has_found_any(&self) -> bool {
-        !self.found.is_empty()
+    /// Whether no search has been answered, and the one that is still awaited is the last that could give a scan.
+    pub fn is_at_last_hope(&self) -> bool {
+        !self.is_any_answered
+            && self.awaited == 1
+            && (matches!(self.step, Step::Records) || !self.has_candidates())
     }
 
     /// Returns the first searches. The page may have so many bytes of values.
@@ -182,6 +187,7 @@ impl Lookup {
         receipt: Option<Receipt>,
     ) -> Option<(u16, Ask)> {
         self.awaited -= 1;
+        self.is_any_answered |= !matches!(outcome, Outcome::Failed(_));
         receipt.into_iter().for_each(|receipt| self.keep(receipt));
         match self.step {
             Step::Entries => return self.handle_entries(outcome),
