@@ -26,4 +26,4 @@ While a range is down, a drop does not end and its name cannot be used. A drop t
 
 The script `tables-keep-their-names-until-every-group-knows` fails with the planted bug `NameIsFreeAtOnce`. `a_leader_that_has_not_heard_of_a_drop_finds_it_in_its_log`, in `crates/protocol/src/machine/races/tables.rs`, fails without the leader's gate. The seeds with tables fail if a put is confirmed into a table whose name has been used again.
 
-`tables-dropped-under-a-late-put` made the table again while its group's disks hung. That is now refused, so it does so once they are back, and demands the same as before.
+`tables-dropped-under-a-late-put` made the table again while its group's disks hung. That is now refused, so it does so once they are back. That change of the roster made the leader look again, and hid the planted bug `PurgeLooksOnce`. So the earlier script is kept too, in format 10, as `tables-made-again-under-a-late-put`.

@@ -159,7 +159,8 @@ mod hunt {
             Bug::IndexOffErasesTables => "tables-outlast-the-index",
             Bug::OpenRangeEntersNextTable | Bug::OpenRangeEntersIndex => "tables-end-their-open-ranges",
             Bug::BytesTableExpires => "tables-have-their-own-retention",
-            Bug::NumberIsReused | Bug::PurgeLooksOnce => "tables-dropped-under-a-late-put",
+            Bug::NumberIsReused => "tables-dropped-under-a-late-put",
+            Bug::PurgeLooksOnce => "tables-made-again-under-a-late-put",
             Bug::LastDepotGrantsTables => unreachable!("the simulator has no roles"),
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
