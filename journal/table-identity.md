@@ -18,7 +18,7 @@ Names still say where records go, since roles and programs go by names. The iden
 | lost the table with its roster | gives it its number back, and compares revisions. Records that other groups still hold under it are served again, and so are old handles |
 | has dropped it | leaves it out, in a range at risk |
 | has restored it since, or is another cluster | lists each difference, unless a client has changed the key since the recovery |
-| has a table that the backup has dropped | takes the drop for a delete of the salvaged records |
+| has a table that the backup has dropped | takes the drop for a delete of the salvaged records, or lists them if [some may be later](bugs/824-undone-drop-removes-later-records.md) |
 
 Revisions cannot be compared between two numbers, since other groups gave them out. So a merge that has touched such keys leaves a cutoff
 that no backup has passed, and later merges list what differs.

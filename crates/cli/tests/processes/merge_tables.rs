@@ -53,6 +53,67 @@ async fn a_lost_table_gets_its_number_back_and_a_lost_drop_counts_as_a_delete() 
     assert_eq!(handle.get("a").await.unwrap().unwrap(), "new");
 }
 
+/// Gives these nodes empty disks, starts them with those that are `returning`, and accepts the loss.
+async fn lose_disks(cluster: &Cluster, lost: &[usize], returning: &[usize]) {
+    cluster.local.kill(lost).unwrap();
+    lost.iter().for_each(|&node| fs::remove_dir_all(cluster.local.data_dir(node)).unwrap());
+    cluster.local.start(&[lost, returning].concat()).unwrap();
+    until("the loss is accepted", || {
+        advised_command(cluster).is_some_and(|it| cluster.run(&it).code == Some(0))
+    })
+    .await;
+    cluster.at_rest(5).await;
+}
+
+/// Bug 824. The first recovery undoes the drop, and does not put the table's leaf at risk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drop_that_an_earlier_recovery_undid_removes_no_later_record() {
+    let (cluster, place) = (Cluster::up(5, ""), TempDir::new().unwrap());
+    let backup = format!("{}/backup", place.path().display());
+    let nodes_of = |group: &serde_json::Value| {
+        let addresses = group["replicas"].as_array().unwrap().iter();
+        Vec::from_iter(addresses.map(|address| cluster.node_at(address.as_str().unwrap())))
+    };
+    let locate = || cluster.run("locate --json --table loads a").json();
+    let is_copied = || {
+        let report = cluster.check();
+        report["replicas_behind"] == 0 && report["replicas_unread"] == 0
+    };
+    run_all(&cluster, &["table create loads --key bytes", "put --table loads a old"]);
+    // The roster's group is on the first three nodes.
+    let status = cluster.at_rest(5).await;
+    let mut groups = status["group_details"].as_array().unwrap().iter();
+    let to = &groups.find(|group| [3, 4].iter().all(|node| nodes_of(group).contains(node))).unwrap()["group"];
+    until("the last two nodes have the leaf", || {
+        cluster.run(&format!("move --table loads a --to {to}"));
+        locate()["group"] == *to
+    })
+    .await;
+    until("every replica has it", is_copied).await;
+    cluster.local.stop(&[3, 4]).unwrap();
+    until("the table is dropped", || {
+        cluster.run("table drop loads --yes --timeout 1s");
+        !cluster.run("table list").succeeds().contains("loads")
+    })
+    .await;
+    let mut attempts = (0..).map(|attempt| format!("{backup}-{attempt}"));
+    let backup = eventually("the rest is backed up", async || {
+        let made = |path: &String| cluster.run(&format!("backup {path} --partial --timeout 2s")).stderr;
+        attempts.next().filter(|path| made(path).contains("is partial"))
+    })
+    .await;
+    lose_disks(&cluster, &[0, 1, 2], &[3, 4]).await;
+
+    run_all(&cluster, &["put --table loads b since"]);
+    until("every replica has it", is_copied).await;
+    lose_disks(&cluster, &nodes_of(&locate())[..2], &[]).await;
+    for flags in ["", "--doubtful replace"] {
+        let merged = cluster.run(&format!("restore {backup} --merge --partial {flags}"));
+        assert!(contents(&cluster, "loads").ends_with("b since"), "{}", merged.stderr);
+        assert!(merged.stderr.contains("Merging"), "{}", merged.stderr);
+    }
+}
+
 /// Bug 739.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() {

@@ -132,7 +132,7 @@ impl Decider<'_> {
             return Action::Keep;
         }
         let Verdict { later, is_of_lost_history, absence } = match source.renumbered {
-            Some(table) => self.judge_by_table((state, ours), theirs, rebuilt, table),
+            Some(table) => self.judge_by_table((state, ours), theirs, rebuilt, (table, source)),
             None => self.judge_by_revisions(key, (state, ours), (theirs, deleted_at), rebuilt, source),
         };
         // A later backup may still have a later write.
@@ -192,12 +192,12 @@ impl Decider<'_> {
         (state, ours): (Ours, Option<&[u8]>),
         theirs: Option<Stored<'_>>,
         rebuilt: Option<&Rebuilt>,
-        table: Renumbered,
+        (table, source): (Renumbered, &Source),
     ) -> Verdict {
         // They have just what one recovery has left, and what clients have written since.
         let as_salvaged =
             rebuilt.filter(|it| it.cutoff.newest < it.resumed_at && it.earlier_loss_below == Revision::NONE);
-        let drop = table.dropped_by.zip(as_salvaged).filter(|_| !table.has_diverged);
+        let drop = table.dropped_by.zip(as_salvaged).filter(|(_, rebuilt)| source.drops_follow(rebuilt));
         let is_superseded = drop.is_some_and(|(time, rebuilt)| time < rebuilt.began);
         let later = match state {
             Ours::Changed => Later::Ours,

@@ -120,7 +120,6 @@ fn renumbered(
             && roster.tables().overlooks(saved.id)
             && own.id.number() > saved.id.number(),
         dropped_by: placement.backup_has_dropped(own).then_some(ended),
-        ..Renumbered::default()
     }
 }
 

@@ -2,9 +2,9 @@
 
 use rightlink_protocol::TimeOfDay;
 use rightlink_protocol::admin::merge::Rebuilt;
-use rightlink_protocol::recovery::merge::{Theirs, lost_history_in};
+use rightlink_protocol::recovery::merge::{Theirs, is_comparable, lost_history_in};
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, Point, RangeSet, Record, Records, Revision};
+use rightlink_tree::{Fences, Key, Point, RangeSet, Record, Records, Revision};
 use rightlink_wire::Lineage;
 
 use super::plan::Piece;
@@ -22,8 +22,6 @@ pub struct Renumbered {
     pub replaces_lost_one: bool,
     /// The backup's history had dropped it by this time.
     pub dropped_by: Option<TimeOfDay>,
-    /// That history may have given the same number to another table, after a recovery of its own.
-    pub has_diverged: bool,
 }
 
 /// What one point of a backup has of a range.
@@ -42,6 +40,10 @@ pub struct Source<'a> {
     recoveries: Option<u32>,
     /// It is of the cluster from which this one was forked, and may follow a recovery of which the fork never heard.
     has_diverged: bool,
+    /// This cluster has had at most one run of a recovery since.
+    is_recent: bool,
+    /// The first of its own keys.
+    low: Key,
 }
 
 impl<'a> Source<'a> {
@@ -56,20 +58,31 @@ impl<'a> Source<'a> {
             records.push(Record { key, value: Some(value), revision });
         }
         let own = piece.saved.as_ref().filter(|_| piece.renumbered.is_none());
-        let recoveries = view.recoveries(&piece.saved.as_ref().unwrap_or(&piece.keys).low);
+        let low = piece.saved.as_ref().unwrap_or(&piece.keys).low.clone();
+        let recoveries = view.recoveries(&low);
         let known = u16::from(roster.recoveries_before_fork()).into();
         let has_diverged = placement.cluster != roster.cluster && recoveries.is_none_or(|runs| runs > known);
         Ok(Source {
             view,
             newest: records.newest_revision(),
             records,
-            renumbered: piece.renumbered.map(|table| Renumbered { has_diverged, ..table }),
+            renumbered: piece.renumbered,
             spared,
             removed: Records::default(),
             deletes: own.into_iter().flat_map(|keys| view.deletes(keys)).collect(),
             recoveries,
             has_diverged,
+            is_recent: u32::from(u16::from(roster.recoveries())) <= recoveries.unwrap_or(0) + 1,
+            low,
         })
+    }
+
+    /// Whether a drop that it shows followed every write which was salvaged. Clients may have used the table again if an earlier
+    /// recovery, a fork or a rollback had undone the drop, and none of those need have put its keys at risk.
+    pub fn drops_follow(&self, rebuilt: &Rebuilt) -> bool {
+        !self.has_diverged
+            && is_comparable(self.view.lineage(&self.low), rebuilt)
+            && (self.is_recent || rebuilt.cutoff.newest < self.view.complete_below(&self.low))
     }
 
     pub fn read_removed(&mut self, piece: &Piece) -> Result {
