@@ -1279,3 +1279,8 @@ It now leaves out the keys that format 10 reserves, as the seeds' probes do. Its
 
 It saves the remains of two recoveries, and gave `--doubtful replace` for each in the order of a set. The manual says to begin with the latest. In the other order it lacked 29 to 57 acknowledged keys in six runs of seven, which the later merge had removed. In the three runs in which we looked, all were in `replaced-ID`.
 It now follows the manual, and demands the same. [The check](the-check-of-format-10.md#the-order-of-merges) has more.
+
+## The simulated operator sets the retention again after a fork
+
+Seed 99203073 failed with "records outlive the retention". Its operator had forked a cluster that lost no keys. Since [bug 810](bugs/810-clock-does-not-leap-after-a-fork.md) was fixed, the clock leaps then as after any recovery, so expiry stops until the retention is set again.
+The seeds of expiry now do that if a recovery has happened, and then make the same demand. A run with no recovery is unchanged.

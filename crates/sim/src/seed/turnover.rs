@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::admin::Chore;
-use rightlink_protocol::{Time, TimeOfDay};
+use rightlink_protocol::{MachineId, Time, TimeOfDay};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
@@ -34,10 +34,8 @@ pub fn stage(
 ) -> Result<(), Violation> {
     let mut scanners = Scanners { retention: millis(&[300, 1500], rng), keys: Vec::new(), rng: rng.fork() };
     let liar = pick(&world.machines(), rng);
-    insist("the retention was not set", world, |world| {
-        let request = world.retention(scanners.retention, &format!("0-{}", DEPOTS - 1));
-        Ok(world.ask(liar, &request)?.is_some())
-    })?;
+    set_retention(scanners.retention, liar, world)?;
+    let recoveries = world.roster().recoveries();
     world.hold(Chore::Moves, Duration::ZERO);
 
     let (mut nemesis, end) = (Nemesis::new(plan, workload, rng.fork()), world.now() + LENGTH);
@@ -60,6 +58,10 @@ pub fn stage(
     world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
     world.await_groups()?;
     workload.drain(world)?;
+    // The operator may have had to fork. Expiry then stops until the retention is set again, as `status` advises.
+    if world.roster().recoveries() != recoveries {
+        set_retention(scanners.retention, liar, world)?;
+    }
     demand_expiry(world)?;
     snapshots.map_or(Ok(()), |reader| reader.finish(world))?;
     world.read_back(rng.bool())?;
@@ -67,6 +69,13 @@ pub fn stage(
     world.check_history()?;
     world.run_for(LONGEST_STRAGGLE)?;
     demand_shrinking(world)
+}
+
+fn set_retention(span: Duration, at: MachineId, world: &mut World) -> Result<(), Violation> {
+    insist("the retention was not set", world, |world| {
+        let request = world.retention(span, &format!("0-{}", DEPOTS - 1));
+        Ok(world.ask(at, &request)?.is_some())
+    })
 }
 
 /// Spells in which every wall clock is ahead, so that no machine can contradict another.
