@@ -259,6 +259,11 @@ impl Machine {
                 let status = self.status();
                 // Asking after them again means that the next status lists only those that are still unreachable.
                 status.unreachable_groups.iter().for_each(|&group| _ = self.env.leader_of(group));
+                // Likewise, the next status says if an idle disk has stopped.
+                if self.env.format() >= crate::Format::V10 && !self.env.health.disk_full && !self.is_leaving()
+                {
+                    self.env.storage.log.sync_if_long_idle(self.env.now);
+                }
                 Sequel::Reply(AdminReply::Status(Box::new(status)))
             }
             AdminRequest::Nodes { group, level, keys } => {

@@ -107,6 +107,7 @@ pub enum LogRecord<'a> {
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.
 pub const SWAMPED: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(2);
+const LONG_IDLE: Duration = Duration::from_secs(10);
 
 pub struct Log {
     pub room: LogRoom,
@@ -250,6 +251,13 @@ impl Log {
     pub fn sync_if_idle(&mut self) {
         if self.unsynced_bytes() == 0 && !self.room.is_low() {
             self.append(&LogRecord::Nothing);
+        }
+    }
+
+    /// Does the same, if it has synced nothing for a long time. An idle disk would not show that it hangs.
+    pub fn sync_if_long_idle(&mut self, now: Time) {
+        if now - self.synced_at >= LONG_IDLE {
+            self.sync_if_idle();
         }
     }
 

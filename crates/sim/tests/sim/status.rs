@@ -251,6 +251,20 @@ fn a_machine_says_that_its_disk_has_stopped() -> Result {
     Ok(())
 }
 
+/// Bug 826: only the probes of its readiness give the disk any work.
+#[test]
+fn an_idle_machine_that_is_probed_finds_that_its_disk_has_stopped() -> Result {
+    let mut world = cluster()?;
+    let hung = followers(&mut world)?[0];
+    let has_stopped = |world: &World| world.machine(hung).expect("it is up").status().ext.has_stopped_disk;
+    world.run_for(120 * SECOND)?;
+    world.inject(Fault::Disk(hung, DiskHealth::Hung))?;
+    assert!(!world.run_until(15 * SECOND, has_stopped)?, "the machine is not idle");
+    world.ask(hung, &AdminRequest::Status)?.expect("it answers");
+    assert!(world.run_until(2 * SECOND, has_stopped)?);
+    assert_well_once_healed(&mut world)
+}
+
 #[test]
 fn a_replica_is_not_ready_while_it_is_far_behind() -> Result {
     let mut world = cluster()?;
