@@ -6,6 +6,7 @@ use super::trio::{GROUP, Packet, Trio, found, get, put};
 use crate::MachineId;
 use crate::admin::AdminRequest;
 use crate::base::raft::{Kind, Membership};
+use crate::message::replica::ReplicaMessage::{AskCommitted, Committed};
 
 const NEWCOMER: MachineId = MachineId(4);
 
@@ -53,6 +54,17 @@ fn the_leader_commits_nothing_with_only_the_leaver_or_only_the_newcomer() {
         assert_eq!(trio.last_logged(heard), trio.last_logged(leader), "the race was not reached");
         assert!(membership(&trio, leader).includes(leaver), "the removal was committed");
     }
+}
+
+/// The other follower and the leaver could have elected another leader.
+#[test]
+fn the_newcomer_serves_no_read_on_the_word_of_the_leader_alone() {
+    let (mut trio, _) = in_mid_move();
+    trio.run_ms(20);
+    assert_eq!(trio.call(NEWCOMER, get()), found("old"));
+    let is_question = |packet: &Packet| matches!(packet.replica(), Some(AskCommitted(..)));
+    assert!(trio.sent(is_question).is_some(), "the newcomer did not try to serve the read");
+    assert!(trio.sent(|packet| matches!(packet.replica(), Some(Committed(..)))).is_none());
 }
 
 /// Bug 794.
