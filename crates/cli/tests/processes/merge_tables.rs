@@ -62,7 +62,7 @@ async fn lose_disks(cluster: &Cluster, lost: &[usize], returning: &[usize]) {
         advised_command(cluster).is_some_and(|it| cluster.run(&it).code == Some(0))
     })
     .await;
-    cluster.at_rest(5).await;
+    cluster.at_rest(cluster.local.nodes().len()).await;
 }
 
 /// Bug 824. The first recovery undoes the drop, and does not put the table's leaf at risk.
@@ -112,6 +112,29 @@ async fn a_drop_that_an_earlier_recovery_undid_removes_no_later_record() {
         assert!(contents(&cluster, "loads").ends_with("b since"), "{}", merged.stderr);
         assert!(merged.stderr.contains("Merging"), "{}", merged.stderr);
     }
+}
+
+/// Bug 834. One table is merged before the backup that shows its drop, and the other after it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_table_that_was_dropped_is_listed_in_format_10_in_either_order_of_merges() {
+    let (cluster, place) = (Cluster::of_release(release::FORMAT_10), TempDir::new().unwrap());
+    let path = place.path().display();
+    cluster.at_rest(4).await;
+    cluster.local.stop(&[3]).unwrap();
+    for table in ["first", "second"] {
+        run_all(&cluster, &[&format!("table create {table} --key bytes")]);
+        run_all(&cluster, &[&format!("put --table {table} a dropped"), &format!("backup {path}/{table}")]);
+        run_all(&cluster, &[&format!("table drop {table} --yes")]);
+    }
+    run_all(&cluster, &[&format!("backup {path}/last")]);
+    lose_disks(&cluster, &[0, 1, 2], &[3]).await;
+
+    let merge = |backup: &str| cluster.run(&format!("restore {path}/{backup} --merge")).stdout;
+    merge("first");
+    assert_eq!(contents(&cluster, "first"), "a dropped");
+    assert!(merge("last").contains("In doubt: a of the table `first`"));
+    assert!(merge("second").contains("In doubt: a of the table `second`"));
+    assert_eq!(["first", "second"].map(|table| contents(&cluster, table)), ["a dropped", ""]);
 }
 
 /// Bug 739.

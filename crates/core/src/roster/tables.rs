@@ -74,6 +74,11 @@ impl Table {
         Table { name: format!("recovered-{}", id.number()), id, retention: None, ext: TableExt::default() }
     }
 
+    /// False once a restore or a fork has given it an identity of its own, which neither does before format 11.
+    pub fn is_at_birthplace(&self) -> bool {
+        self.ext.identity.is_none()
+    }
+
     /// Returns the identity of a table in the catalogue of this `cluster`.
     pub fn identity(&self, cluster: ClusterId) -> TableIdentity {
         self.ext.identity.unwrap_or(TableIdentity { cluster, id: self.id })

@@ -125,6 +125,21 @@ impl<'a> Placement<'a> {
         keys
     }
 
+    /// Returns the cluster's tables that may be copies of one which a recovery has lost and the backup has dropped. A merge makes such
+    /// a copy before format 11, and the backup does not have the names of dropped tables.
+    pub fn possible_copies_of_dropped(&self) -> impl Iterator<Item = &Table> {
+        let dropped = self.dropped_in_backup();
+        let overlooked = self.own.iter().flat_map(Catalogue::overlooked_keys);
+        let lost = overlooked.filter(|keys| dropped.overlapping(keys).next().is_some());
+        let first = lost.filter_map(|keys| Some(TableId::of(&keys.low)?.number())).min();
+        self.own.iter().flat_map(Catalogue::iter).filter(move |own| {
+            first.is_some_and(|first| first < own.id.number())
+                && own.is_at_birthplace()
+                && !self.backup_has_dropped(own)
+                && self.saved_tables().all(|saved| saved.name != own.name)
+        })
+    }
+
     /// Returns the backup's table of one piece, and the cluster's that takes its records.
     pub fn tables_of(&self, keys: &Fences) -> Option<(&Table, &Table)> {
         let Source::Table(saved) = self.source(keys) else { return None };

@@ -3,6 +3,7 @@
 use std::time::UNIX_EPOCH;
 
 use rightlink_client::{Client, Error, FailureKind};
+use rightlink_protocol::admin::merge::Rebuilt;
 use rightlink_protocol::roster::{Roster, Table};
 use rightlink_protocol::{Format, TimeOfDay};
 use rightlink_tree::{Fences, RangeSet};
@@ -63,7 +64,11 @@ impl Plan {
         if !args.merge && rebuilt.is_none() {
             return Ok(Plan::default());
         }
-        rebuilt.iter().flatten().flatten().for_each(|range| at_risk.insert(range));
+        let found = || rebuilt.iter().flatten().flatten();
+        found().for_each(|(range, _)| at_risk.insert(range));
+        // The merge of a drop leaves this mark, also among the keys of a table that has been lost.
+        let unordered =
+            range_set(found().filter(|(_, it)| it.cutoff.newest >= it.resumed_at).map(|it| &it.0));
         let within = |keys: &Fences| clip(&at_risk, keys);
         let ended = view.claim().and_then(|claim| claim.point.ended.duration_since(UNIX_EPOCH).ok());
         let ended = TimeOfDay(ended.map_or(u64::MAX, |ended| ended.as_micros() as u64));
@@ -73,7 +78,7 @@ impl Plan {
                 let same = |keys: Fences| Piece { saved: Some(keys.clone()), keys, renumbered: None };
                 pieces.extend(within(saved).into_iter().map(same));
             } else if let Some((from, to)) = placement.tables_of(saved).filter(|_| args.merge) {
-                let renumbered = Some(renumbered((from, to), placement, roster, ended, args));
+                let renumbered = Some(renumbered((from, to), placement, roster, (ended, &unordered), args));
                 // A table that only the backup still has may have lost writes wherever its own keys were at risk.
                 let mut compared = range_set(&within(&keys));
                 let as_saved = within(saved).into_iter().filter(|_| is_comparable);
@@ -95,6 +100,11 @@ impl Plan {
         }
         let renumbered = Some(Renumbered { dropped_by: Some(ended), ..Renumbered::default() });
         pieces.extend(dropped.iter().map(|keys| Piece { keys, saved: None, renumbered }));
+        let renumbered = Some(Renumbered { replaces_lost_one: true, ..Renumbered::default() });
+        for table in placement.possible_copies_of_dropped().filter(|_| args.merge && !args.undelete) {
+            let compared = table.id.keys().intersect(keys).into_iter().flat_map(|keys| within(&keys));
+            pieces.extend(compared.map(|keys| Piece { keys, saved: None, renumbered }));
+        }
         Ok(Plan { pieces, asks_groups: rebuilt.is_some(), is_comparable })
     }
 
@@ -104,21 +114,22 @@ impl Plan {
     }
 }
 
-/// Relates the backup's table to the cluster's of the same name. The backup had `ended` by that time.
+/// Relates the backup's table to the cluster's of the same name. The backup had `ended` by that time, and no revision orders
+/// the `unordered` keys.
 fn renumbered(
     (saved, own): (&Table, &Table),
     placement: &Placement,
     roster: &Roster,
-    ended: TimeOfDay,
+    (ended, unordered): (TimeOfDay, &RangeSet),
     args: &Args,
 ) -> Renumbered {
     let is_copy = saved.identity(placement.cluster) == own.identity(roster.cluster);
     let undoes_drop = args.table.is_some() && !is_copy && placement.dropped_as(saved).next().is_some();
+    let is_lost = placement.is_own && roster.tables().overlooks(saved.id);
+    let may_be_dropped = is_lost && args.table.is_none() && !clip(unordered, &saved.id.keys()).is_empty();
     Renumbered {
-        begins_empty: undoes_drop || roster.tables().get(own.id).is_none(),
-        replaces_lost_one: placement.is_own
-            && roster.tables().overlooks(saved.id)
-            && own.id.number() > saved.id.number(),
+        begins_empty: undoes_drop || (roster.tables().get(own.id).is_none() && !may_be_dropped),
+        replaces_lost_one: is_lost && own.id.number() > saved.id.number(),
         dropped_by: placement.backup_has_dropped(own).then_some(ended),
     }
 }
@@ -144,7 +155,11 @@ pub fn listed_at_risk(roster: &Roster) -> RangeSet {
 }
 
 /// Returns the ranges that recoveries have rebuilt, unless this caller may not ask.
-async fn rebuilt_among(keys: &Fences, client: &Client, crew: &Crew<'_>) -> Result<Option<Vec<Fences>>> {
+async fn rebuilt_among(
+    keys: &Fences,
+    client: &Client,
+    crew: &Crew<'_>,
+) -> Result<Option<Vec<(Fences, Rebuilt)>>> {
     let (mut rebuilt, mut rest) = (Vec::new(), Some(keys.clone()));
     while let Some(keys) = rest {
         let page = match ask_owner(&keys, false, client, crew).await {
@@ -159,7 +174,7 @@ async fn rebuilt_among(keys: &Fences, client: &Client, crew: &Crew<'_>) -> Resul
             Err(error) => return Err(Crew::failure(error)),
         };
         rest = keys.without(&page.keys).next();
-        rebuilt.extend(page.rebuilt.map(|_| page.keys));
+        rebuilt.extend(page.rebuilt.map(|it| (page.keys, it)));
     }
     Ok(Some(rebuilt))
 }
