@@ -38,6 +38,8 @@ pub struct Census {
     pub(crate) formats: BTreeMap<MachineId, rightlink_wire::Format>,
     /// The drained nodes that run a release which the cluster no longer hears. Only a [confirmed](Census::take_confirmed) census looks.
     pub shut_out: Vec<Address>,
+    /// The machines that count as down because no IP address was found for their names.
+    pub(crate) unresolved: BTreeSet<MachineId>,
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
     pub lags: Vec<Lag>,
     /// `None` while a group of the tree has no leader, which is a problem already.
@@ -106,6 +108,7 @@ impl Census {
             keepers: BTreeMap::new(),
             formats: BTreeMap::new(),
             shut_out: Vec::new(),
+            unresolved: BTreeSet::new(),
             lags: Vec::new(),
             suspicion: None,
             were_electing: Vec::new(),
@@ -326,8 +329,13 @@ impl Census {
             }
             answers.insert(id, presence);
         }
+        let is_unresolved = |(id, address): &(MachineId, Address)| {
+            matches!(answers.get(id), Some(Presence::Down)) && fleet.connect(address).is_unresolved()
+        };
+        let listed = roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone()));
+        let unresolved = listed.filter(is_unresolved).map(|(id, _)| id).collect();
         let (machines, keepers) = answers.into_iter().partition(|(id, _)| roster.machines.contains_key(id));
-        Census { keepers, formats, ..Census::new(roster, machines) }
+        Census { keepers, formats, unresolved, ..Census::new(roster, machines) }
     }
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {

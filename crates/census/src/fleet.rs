@@ -87,12 +87,8 @@ impl Fleet {
     }
 
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
-        self.ask_within(self.timeout, address, request).await
-    }
-
-    async fn ask_within(&self, timeout: Duration, address: &str, request: AdminRequest) -> Reply {
         self.bind().await?;
-        AdminConnection::new(address, &self.binding, timeout, self.tls.as_ref()).call(request).await
+        self.connect(address).call(request).await
     }
 
     /// For a change that any machine can pass on, and that does no harm if it is made twice. The first machine may be
@@ -129,13 +125,15 @@ impl Fleet {
     /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command
     /// can still end within its timeout.
     pub async fn probe(&self, address: &str, request: AdminRequest) -> Reply {
-        self.ask_within(self.probe_timeout(), address, request).await
+        self.bind().await?;
+        self.connect_to_probe(address).call(request).await
     }
 
     /// A connection that gives up as early as [`Fleet::probe`] does. Some request must have been made before, which
     /// binds the fleet to its cluster.
     pub fn connect_to_probe(&self, address: &str) -> AdminConnection {
         AdminConnection::new(address, &self.binding, self.probe_timeout(), self.tls.as_ref())
+            .with_time_for_name(self.probe_timeout())
     }
 
     fn probe_timeout(&self) -> Duration {

@@ -131,7 +131,9 @@ async fn ask_for_rosters<'a>(
     names: impl IntoIterator<Item = &'a Address>,
 ) -> Vec<(&'a Address, Reply)> {
     let ask_all = async |name: &'a Address| {
-        let sockets: BTreeSet<_> = tokio::net::lookup_host(&**name).await.into_iter().flatten().collect();
+        let owned = name.clone();
+        let found = tokio::task::spawn_blocking(move || rightlink_resolver::look_up(&owned)).await;
+        let sockets: BTreeSet<_> = found.into_iter().flatten().flatten().collect();
         if sockets.len() < 2 {
             return vec![(name, fleet.ask(name, AdminRequest::Roster).await)];
         }

@@ -25,6 +25,8 @@ use crate::{Binding, ClusterAddress, Error};
 
 /// The pause before a command that has changed nothing is sent again.
 const PAUSE: Duration = Duration::from_millis(20);
+/// A machine hangs up on a caller that has not greeted it within this time, as can happen when either computer is very busy.
+const TIME_TO_GREET: Duration = Duration::from_secs(5);
 
 /// Sends one request, over a connection of its own, to the machine at `ID@HOST:PORT`. One that only looks at the machine
 /// needs no id. Requests that belong together go through [`Client::admin`](crate::Client::admin) or an [`AdminConnection`].
@@ -63,6 +65,7 @@ pub struct AdminConnection {
     socket: Option<SocketAddr>,
     binding: Binding,
     timeout: Duration,
+    time_for_name: Duration,
     tls: Option<Credentials>,
     connection: Option<Connection>,
     other_cluster: Option<ClusterId>,
@@ -87,6 +90,7 @@ impl AdminConnection {
             socket: None,
             binding,
             timeout,
+            time_for_name: Duration::ZERO,
             tls,
             connection: None,
             other_cluster: None,
@@ -98,6 +102,18 @@ impl AdminConnection {
     /// Calls one particular IP address of those that the name stands for.
     pub fn at(self, socket: SocketAddr) -> AdminConnection {
         AdminConnection { socket: Some(socket), ..self }
+    }
+
+    /// Has a call first wait up to this long for a name that was never looked up. Only then does its timeout begin.
+    pub fn with_time_for_name(self, time_for_name: Duration) -> AdminConnection {
+        AdminConnection { time_for_name, ..self }
+    }
+
+    /// Whether no IP address has been found for the machine's name.
+    pub fn is_unresolved(&self) -> bool {
+        self.socket.is_none()
+            && !self.is_open()
+            && rightlink_resolver::last_known(node_address(&self.address)).is_none()
     }
 
     pub fn address(&self) -> &str {
@@ -145,6 +161,11 @@ impl AdminConnection {
 
     /// Makes one of several calls that the audit trail is to take for one command.
     pub async fn call_as(&mut self, id: CommandId, request: AdminRequest) -> Result<AdminReply, Error> {
+        if !self.time_for_name.is_zero() && self.is_unresolved() {
+            let (sender, found) = tokio::sync::oneshot::channel();
+            rightlink_resolver::resolve_then(node_address(&self.address), move |_| _ = sender.send(()));
+            _ = tokio::time::timeout(self.time_for_name, found).await;
+        }
         let (deadline, writes) = (Instant::now() + self.timeout, !request.only_reads());
         let response = match request.is_command() {
             true => self.command(id, &request, deadline).await?,
@@ -237,8 +258,21 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 parse_address(node_address(address)).map_err(Error::invalid)?;
-                let opening =
-                    Connection::open_for_admin(address, self.socket, &self.binding, self.tls.as_ref());
+                let opening = async {
+                    loop {
+                        let began = Instant::now();
+                        let opened = Connection::open_for_admin(
+                            address,
+                            self.socket,
+                            &self.binding,
+                            self.tls.as_ref(),
+                        )
+                        .await;
+                        if opened.is_ok() || began.elapsed() < TIME_TO_GREET {
+                            return opened;
+                        }
+                    }
+                };
                 let opened = within(deadline, opening).await;
                 let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
                 self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);

@@ -82,3 +82,18 @@ fn an_address_that_refuses_or_is_frozen_is_passed_over() {
     assert_eq!(first_to_answer(&[closed, frozen, live]).unwrap(), live);
     assert_eq!(first_to_answer(&[closed, frozen]).unwrap(), closed);
 }
+
+/// Bug 802. No lookup ends before all have begun.
+#[test]
+fn lookups_begin_a_few_at_a_time_even_if_all_of_them_hang() {
+    use crate::gate::{AT_ONCE, COUNTS_FOR, Gate};
+
+    let (gate, all, start) =
+        (Gate::default(), std::sync::Barrier::new(3 * AT_ONCE), std::time::Instant::now());
+    let mut began: Vec<_> = thread::scope(|scope| {
+        let look_up = || scope.spawn(|| gate.pass(|| (start.elapsed(), all.wait()).0));
+        Vec::from_iter((0..3 * AT_ONCE).map(|_| look_up())).into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    began.sort();
+    assert!(began[AT_ONCE] >= COUNTS_FOR && began[2 * AT_ONCE] >= 2 * COUNTS_FOR, "{began:?}");
+}

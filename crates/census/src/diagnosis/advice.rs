@@ -290,10 +290,19 @@ impl Advice {
                 census.roster.cluster
             ),
             Advice::Delete(leaves) => leaves.describe(census),
-            Advice::Restart { machines } => format!(
-                "No answer from {}. Start `rightlink node` there again, or check the network.",
-                addresses(census, machines.iter().copied())
-            ),
+            Advice::Restart { machines } => {
+                let unresolved =
+                    Vec::from_iter(machines.iter().copied().filter(|id| census.unresolved.contains(id)));
+                let names = (!unresolved.is_empty()).then(|| {
+                    let names = addresses(census, unresolved.into_iter());
+                    format!(" This computer found no IP address for {names}, which may be running, so check its name server first.")
+                });
+                format!(
+                    "No answer from {}. Start `rightlink node` there again, or check the network.{}",
+                    addresses(census, machines.iter().copied()),
+                    names.unwrap_or_default()
+                )
+            }
         }
     }
 }

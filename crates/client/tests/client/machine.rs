@@ -26,6 +26,8 @@ pub struct State {
     pub mute: bool,
     /// Named in routes as the leader, in place of this machine.
     pub leader: Option<String>,
+    /// The next caller is kept waiting for this long, and then turned out ungreeted.
+    pub turns_out_after: Option<std::time::Duration>,
     pub requests: usize,
     pub applied: BTreeSet<(SessionId, u64)>,
     pub repeats: usize,
@@ -64,6 +66,11 @@ impl Machine {
 
     async fn serve(self, mut stream: TcpStream) -> Option<()> {
         let (mut inbox, mut greeted) = (BytesMut::with_capacity(64 * 1024), false);
+        let wait = self.state().turns_out_after.take();
+        if let Some(wait) = wait {
+            tokio::time::sleep(wait).await;
+            return None;
+        }
         while stream.read_buf(&mut inbox).await.ok()? > 0 {
             let mut out = Vec::new();
             while let Some(payload) = frame::split(&mut inbox, MAX_CLIENT_FRAME).unwrap() {

@@ -270,3 +270,12 @@ async fn a_page_of_a_lookup_passes_on_the_refusal_of_a_machine_that_may_be_cut_o
     let refusal = client.where_page_at_once(&request, Default::default()).await.unwrap_err();
     assert!(refusal.may_be_cut_off(), "{refusal}");
 }
+
+/// Bug 802.
+#[tokio::test]
+async fn an_operators_request_outlasts_a_machines_patience_for_a_greeting() {
+    let machine = Machine::start(1).await;
+    machine.state().turns_out_after = Some(Duration::from_secs(5));
+    let reply = admin(&machine.address, AdminRequest::Status, Duration::from_secs(120), None).await;
+    assert!(matches!(reply, Ok(AdminReply::Done)), "{reply:?}");
+}
