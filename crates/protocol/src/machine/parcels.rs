@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, FailureKind, Outcome, Reason, Receipt, Seen, Where, words};
 
-use self::lookup::{Lookup, OF_ENTRIES};
+use self::lookup::{Lookup, OF_ENTRIES, UsualSize};
 use self::rounds::{Guest, Rounds};
 use crate::base::identity::history::Prefix;
 use crate::env::{Context, Env, Network};
@@ -42,6 +42,7 @@ pub struct ParcelLookups {
     ready: VecDeque<Box<Lookup>>,
     reading: BTreeMap<LookupId, Box<Lookup>>,
     last: LookupId,
+    usual_size: UsualSize,
     /// The searches that the machine has yet to begin.
     wanted: Vec<(Owner, Ask, Seen)>,
 }
@@ -175,6 +176,7 @@ impl ParcelLookups {
         env: &mut Network,
     ) {
         let Some(mut lookup) = self.reading.remove(&id) else { return };
+        self.usual_size.note(&outcome);
         if matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::RolledBack) {
             env.reply(lookup.asker.0, lookup.asker.1, outcome);
         } else {
@@ -195,7 +197,7 @@ impl ParcelLookups {
         env: &mut Network,
     ) {
         while lookup.awaited + asks.len() == 0 {
-            let Some(next) = lookup.next_step(env) else {
+            let Some(next) = lookup.next_step(self.usual_size, env) else {
                 let (client, request) = lookup.asker;
                 return env.reply(client, request, lookup.into_outcome(env));
             };

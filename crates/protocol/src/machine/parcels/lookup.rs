@@ -2,6 +2,7 @@
 //!
 //! 1. The parcel's entries are read. They include all that a group had logged as indexed when it answered a round.
 //! 2. The record of each scan that the round or an entry has named is read, so an entry whose record has gone shows nothing.
+//!    They are read in order, and only about as many at a time as the page has room for.
 //! 3. Each receipt that the client presents is checked, unless its group has just answered in the same term. The client gets the
 //!    receipts of all that have answered, and so sees which others it should have presented. Those of the round are left out if
 //!    it has had them before, with the same [`Terms`].
@@ -29,6 +30,27 @@ use crate::{ClientId, PartyId, Time};
 
 const SCANS_A_PAGE: usize = 64;
 const BYTES_A_PAGE: usize = Scan::MAX_BYTES as usize;
+
+/// While none of its records has been found, each batch of a lookup is so many times the last.
+const BATCH_GROWTH: usize = 4;
+
+/// The size that a machine expects of the next scans that it looks up. One large value raises it at once, and small ones soon lower it.
+#[derive(Clone, Copy)]
+pub struct UsualSize(usize);
+
+impl Default for UsualSize {
+    fn default() -> UsualSize {
+        UsualSize(BYTES_A_PAGE / 8)
+    }
+}
+
+impl UsualSize {
+    pub fn note(&mut self, outcome: &Outcome) {
+        if let Outcome::Value(Some(value)) = outcome {
+            self.0 = value.len().max(self.0 - self.0 / 8);
+        }
+    }
+}
 
 /// Tells the search for entries from those for records and for receipts, which are numbered from zero in their order.
 pub const OF_ENTRIES: u16 = u16::MAX;
@@ -58,6 +80,8 @@ pub struct Lookup {
     terms: Option<Arc<Terms>>,
     /// The first scans that there may be. One more than a page is kept, as the next page's start.
     candidates: BTreeSet<Position>,
+    /// How many of them have been asked for.
+    asked: usize,
     found: BTreeMap<Position, Bytes>,
     most_bytes: usize,
     next_page: Option<Position>,
@@ -98,6 +122,7 @@ impl Lookup {
             watermark: None,
             terms: None,
             candidates: BTreeSet::new(),
+            asked: 0,
             found: BTreeMap::new(),
             most_bytes: BYTES_A_PAGE,
             next_page: None,
@@ -169,11 +194,13 @@ impl Lookup {
     }
 
     /// Returns the searches of the next step, if there is one.
-    pub fn next_step(&mut self, env: &Context) -> Option<Vec<(u16, Ask)>> {
+    pub fn next_step(&mut self, usual: UsualSize, env: &Context) -> Option<Vec<(u16, Ask)>> {
         let asks;
         (self.step, asks) = match self.step {
-            Step::Entries => (Step::Records, self.read_records()),
-            Step::Records => (Step::Receipts, self.check_receipts(env)),
+            Step::Entries | Step::Records => match self.read_records(usual) {
+                asks if asks.is_empty() => (Step::Receipts, self.check_receipts(env)),
+                asks => (Step::Records, asks),
+            },
             Step::Receipts => return None,
         };
         Some(asks)
@@ -239,13 +266,26 @@ impl Lookup {
         Some(self.read_entries(cursor))
     }
 
-    fn read_records(&mut self) -> Vec<(u16, Ask)> {
+    /// Returns the searches for as many further records as are likely to fit, or ends the page before them.
+    fn read_records(&mut self, usual: UsualSize) -> Vec<(u16, Ask)> {
         if self.candidates.len() > SCANS_A_PAGE {
             self.next_page = self.candidates.pop_last();
         }
+        let sizes = || self.found.values().map(Bytes::len);
+        let batch = match sizes().max() {
+            Some(largest) => self.most_bytes.saturating_sub(sizes().sum()) / largest.max(1),
+            None => (self.most_bytes / usual.0.max(1)).max(BATCH_GROWTH * self.asked).max(1),
+        };
+        let is_in_page = |position: &&Position| self.next_page.is_none_or(|next| **position < next);
+        let rest = Vec::from_iter(self.candidates.iter().skip(self.asked).take_while(is_in_page));
+        if batch == 0 {
+            self.next_page = rest.first().map(|&&first| first).or(self.next_page);
+        }
         let get =
             |position| Ask::Op(Op::Get { key: entry::record_at(position, &self.request.parcel).into() });
-        (0..).zip(self.candidates.iter().map(get)).collect()
+        let asks = Vec::from_iter((self.asked as u16..).zip(rest.into_iter().take(batch).map(get)));
+        self.asked += asks.len();
+        asks
     }
 
     fn handle_record(&mut self, candidate: usize, outcome: Outcome) {
