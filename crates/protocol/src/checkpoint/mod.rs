@@ -26,6 +26,7 @@ use crate::env::{Env, Network, Storage};
 use crate::persist::identity::Token;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Pages};
+use crate::replica::overload::background;
 use crate::roster::Roster;
 use crate::state::{
     Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, RedoBatches, Staging,
@@ -47,6 +48,8 @@ const MOST_UNSAVED: usize = 4096;
 const ROWS: usize = 32_768;
 /// With the log or the rows of so many checkpoints waiting for the store, a machine takes on no more.
 const BACKLOG_CHECKPOINTS: usize = 4;
+/// Checkpoints come so many times as often while the entries of the parcel index wait for them.
+const HASTE_FOR_INDEX: u32 = 50;
 /// Saving a row is taken to cost as much time and memory as this many bytes of records.
 const ROW_WEIGHT_BYTES: usize = 1024;
 /// For each group and poll, so that no request waits long behind them. Between these bounds it is a 32nd of those that wait,
@@ -406,7 +409,9 @@ impl Checkpoints {
         let by_backlog = env.storage.log.replay_bytes_since_checkpoint() as f32
             / (Checkpoints::backlog_limit(env) / BACKLOG_CHECKPOINTS) as f32;
         let by_log = by_bytes.max(by_backlog);
-        let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
+        let is_awaited = env.roster.parcel_index().is_on() && background::awaits_checkpoint(env);
+        let interval = env.limits.checkpoint_interval / if is_awaited { HASTE_FOR_INDEX } else { 1 };
+        let by_time = (env.now - self.last_at).div_duration_f32(interval);
         by_log.max(by_time).max(self.pending.rows.len() as f32 / Checkpoints::most_rows(&env.storage) as f32)
             / self.share
     }

@@ -35,9 +35,8 @@ impl Budget {
     pub fn tick(env: &mut Network) {
         let (load, limits) = (&env.load, &env.limits);
         let is_queueing = load.gauge.is_queueing(env.now, limits);
-        let has_clients = is_queueing
-            || load.loads.iter().any(|group| group.has_edges)
-            || load.loads.iter().map(|group| group.rate).sum::<f32>() > limits.busy_rate();
+        // The groups' rates are no sign of clients, since entries count in them.
+        let has_clients = is_queueing || load.loads.iter().any(|group| group.has_edges && group.rate >= 1.0);
         let is_pressed =
             is_queueing || load.gauge.is_strained(env.now) || env.health.waits_more_than_it_runs();
         let longest = if env.is_crowded { LONGEST_REST_IF_CROWDED } else { LONGEST_REST };

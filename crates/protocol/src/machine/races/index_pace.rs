@@ -341,3 +341,42 @@ fn a_debt_of_large_cold_records_is_paid_at_the_pace_of_the_disk() {
     assert!(state.ledger.ext.indexed.debts.is_empty(), "{:?}", state.ledger.ext.indexed.debts);
     assert_eq!(state.nodes.total().records as u64, 2 * SCANS + 1);
 }
+
+/// Bug 800. A page holds four of these scans, and each page read all that were left.
+#[test]
+fn a_lookup_of_large_scans_reads_each_about_once() {
+    const SCANS: u64 = 64;
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    for depot in 0..SCANS as u32 {
+        let key = rightlink_wire::scan_key(1 + depot, FIRST_TIME_OF_DAY.0, b"parcel").into();
+        let write = Write::Put { key, value: vec![7; if depot % 16 == 9 { 10 } else { 60_000 }].into() };
+        assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
+    }
+    trio.run_ms(2000);
+    let before = trio.machine(leader).env.counters.reads;
+    let (mut cursor, mut found) = (Some(Default::default()), BTreeSet::new());
+    while let Some(from) = cursor {
+        let request = rightlink_wire::Where { parcel: "parcel".into(), cursor: from, ..Default::default() };
+        let Outcome::Whereabouts(page) = trio.call(leader, Op::Where(Box::new(request))) else { panic!() };
+        assert!(page.gap.is_none() && page.scans.iter().all(|(key, _)| found.insert(key.to_vec())));
+        cursor = page.cursor;
+    }
+    let reads = trio.machine(leader).env.counters.reads - before;
+    assert!(found.len() as u64 == SCANS && reads < 2 * SCANS, "{} scans took {reads} reads", found.len());
+}
+
+/// Bug 798. At 256 KiB for each of the usual checkpoints, this would take a minute.
+#[test]
+fn a_member_that_has_no_memory_to_spare_hastens_its_checkpoints_for_the_build() {
+    const SCANS: usize = 100_000;
+    let mut trio = cluster_with(SCANS);
+    let [leader, follower, _] = trio.roles();
+    trio.machine_mut(follower).handle_memory(200 << 20);
+    trio.machine_mut(follower).env.net.cx.limits.checkpoint_interval = Limits::default().checkpoint_interval;
+    trio.run_ms(1000);
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_ms(4000);
+    assert_eq!(nodes(&trio, leader).total().records, 2 * SCANS);
+}

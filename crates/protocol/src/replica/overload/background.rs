@@ -17,8 +17,13 @@ pub fn needs_pause(env: &Env) -> bool {
     let cache = &env.storage.cache;
     let has_backlog = env.now < env.storage.pages.tidying_lags_until || Checkpoints::is_backlog(env);
     cache.metadata(&env.limits).is_near_limit()
-        || (cache.is_exhausted() && env.storage.log.replay_bytes() > LOG_BYTES_WHEN_EXHAUSTED)
+        || awaits_checkpoint(env)
         || (has_backlog && env.health.condition(env.now) < Condition::Faulty)
+}
+
+/// Whether this machine has no memory to spare, and takes no more entries until its next checkpoint.
+pub fn awaits_checkpoint(env: &Env) -> bool {
+    env.storage.cache.is_exhausted() && env.storage.log.replay_bytes() > LOG_BYTES_WHEN_EXHAUSTED
 }
 
 /// Whether this machine or a member that is in touch needs a pause.
