@@ -53,3 +53,14 @@ The next design would carry the permit in the request itself, name its group, an
 But a scanner that meets a slow second fits that rule too, and would have had all its requests served. Telling the two apart needs the demand from before the backlog, which a queue does not have.
 
 **Refusals are not charged to their lane.** A flood that replaces each refused request at once still costs the thread the time to read and refuse it.
+
+## Beside `d796e2ab`, when a node is lost
+
+Three nodes had a core each on a 32-core EPYC, with files in memory and a cache of 2 GiB. The busiest was away for 5 s at 600,000 requests a second from 9,000 clients (`tools/measure/failover`). The builds took turns. These are the requests that were shed.
+
+| Fault | `d796e2ab` | With the fair queue and the fix of [bug 797](bugs/797-returned-machine-is-left-idle.md) |
+|---|---|---|
+| Frozen | 2,742,937; 1,152,550; 390,360 | 1,733,177; 0; 0 |
+| Cut off | 2,643,118; 837,878; 583,275 | 1,795,337; 111,518; 0 |
+
+So the new build shed less in each pair. Other benchmarks ran on the other cores, most of them during the first pair, in which both builds were slow before the fault. The queue's own part was not measured apart.
