@@ -26,7 +26,6 @@ use crate::env::{Env, Network, Storage};
 use crate::persist::identity::Token;
 use crate::persist::wal::Witnessed;
 use crate::persist::{Lineage, Pages};
-use crate::replica::overload::background;
 use crate::roster::Roster;
 use crate::state::{
     Body, Cause, GroupMeta, GroupState, Leaf, LeafRow, Node, NodeKey, Nodes, Phase, RedoBatches, Staging,
@@ -48,6 +47,8 @@ const MOST_UNSAVED: usize = 4096;
 const ROWS: usize = 32_768;
 /// With the log or the rows of so many checkpoints waiting for the store, a machine takes on no more.
 const BACKLOG_CHECKPOINTS: usize = 4;
+/// A machine with no memory to spare takes only so much for each checkpoint. It may stay so at rest, and must not stop the index.
+const LOG_BYTES_WHEN_EXHAUSTED: usize = 256 << 10;
 /// Checkpoints come so many times as often while the entries of the parcel index wait for them.
 const HASTE_FOR_INDEX: u32 = 50;
 /// Saving a row is taken to cost as much time and memory as this many bytes of records.
@@ -409,7 +410,7 @@ impl Checkpoints {
         let by_backlog = env.storage.log.replay_bytes_since_checkpoint() as f32
             / (Checkpoints::backlog_limit(env) / BACKLOG_CHECKPOINTS) as f32;
         let by_log = by_bytes.max(by_backlog);
-        let is_awaited = env.roster.parcel_index().is_on() && background::awaits_checkpoint(env);
+        let is_awaited = env.roster.parcel_index().is_on() && Checkpoints::is_awaited_by_index(env);
         let interval = env.limits.checkpoint_interval / if is_awaited { HASTE_FOR_INDEX } else { 1 };
         let by_time = (env.now - self.last_at).div_duration_f32(interval);
         by_log.max(by_time).max(self.pending.rows.len() as f32 / Checkpoints::most_rows(&env.storage) as f32)
@@ -481,6 +482,11 @@ impl Checkpoints {
             || env.storage.cache.is_overcommitted()
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
             || (env.storage.cache.is_squeezed() && env.storage.pages.unstored_bytes() > limit)
+    }
+
+    /// Whether this machine has no memory to spare, and takes no more entries of the index until its next checkpoint.
+    pub fn is_awaited_by_index(env: &Env) -> bool {
+        env.storage.cache.is_exhausted() && env.storage.log.replay_bytes() > LOG_BYTES_WHEN_EXHAUSTED
     }
 
     /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.

@@ -8,22 +8,14 @@ use crate::checkpoint::Checkpoints;
 use crate::env::Env;
 use crate::replica::Core;
 
-/// A machine with no memory to spare takes only so much for each checkpoint. It may stay so at rest, and must not stop the index.
-const LOG_BYTES_WHEN_EXHAUSTED: usize = 256 << 10;
-
 /// Whether this machine is short of memory, or has a backlog that would make it so. The backlog of a faulty disk does not
 /// count, since no pause would end it. Nor does a cache that is only squeezed, as a small one can be at rest.
 pub fn needs_pause(env: &Env) -> bool {
     let cache = &env.storage.cache;
     let has_backlog = env.now < env.storage.pages.tidying_lags_until || Checkpoints::is_backlog(env);
     cache.metadata(&env.limits).is_near_limit()
-        || awaits_checkpoint(env)
+        || Checkpoints::is_awaited_by_index(env)
         || (has_backlog && env.health.condition(env.now) < Condition::Faulty)
-}
-
-/// Whether this machine has no memory to spare, and takes no more entries until its next checkpoint.
-pub fn awaits_checkpoint(env: &Env) -> bool {
-    env.storage.cache.is_exhausted() && env.storage.log.replay_bytes() > LOG_BYTES_WHEN_EXHAUSTED
 }
 
 /// Whether this machine or a member that is in touch needs a pause.
