@@ -294,7 +294,7 @@ impl Advice {
                 let unresolved =
                     Vec::from_iter(machines.iter().copied().filter(|id| census.unresolved.contains(id)));
                 let names = (!unresolved.is_empty()).then(|| {
-                    let names = addresses(census, unresolved.into_iter());
+                    let names = addresses(census, unresolved);
                     format!(" This computer found no IP address for {names}, which may be running, so check its name server first.")
                 });
                 format!(
