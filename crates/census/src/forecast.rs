@@ -10,25 +10,36 @@ pub struct Forecast<'a> {
     census: &'a Census,
     after: &'a Roster,
     groups: Vec<Group<'a>>,
-    /// The bytes that each remaining group takes over from those that retire.
-    inherited: u64,
 }
 
 impl<'a> Forecast<'a> {
     pub fn new(census: &'a Census, after: &'a Roster) -> Forecast<'a> {
-        let groups = census.tree_groups();
-        let retired = groups.iter().filter(|group| after.has_removed_group(group.id));
-        let inherited = retired.map(Group::bytes).sum::<u64>() / (after.groups.len() as u64 - 1).max(1);
-        Forecast { census, after, groups, inherited }
+        Forecast { census, after, groups: census.tree_groups() }
     }
 
-    /// Returns how many more bytes of records the machine would hold.
-    pub fn bytes_gained(&self, machine: MachineId) -> u64 {
-        let held = |roster: &Roster, inherited: u64| -> u64 {
-            let own = self.groups.iter().filter(|group| roster.members_of(group.id).contains(&machine));
-            own.map(|group| group.bytes() + inherited).sum()
+    /// Returns how much more of its disk would be taken, by this node or by all the machines on that disk.
+    pub fn disk_bytes_gained(&self, node: MachineId) -> u64 {
+        // The roster has the size of a group's pages, unless the group is small or the format is older.
+        let size = |group: &Group| match group.entry.ext.size.disk {
+            0 => group.bytes(),
+            listed => listed.min(group.bytes()),
         };
-        held(self.after, self.inherited).saturating_sub(held(&self.census.roster, 0))
+        let roster = &self.census.roster;
+        let neighbours = roster.sharing_disk_with(node).filter(|&machine| self.census.is_up(machine));
+        let own: u64 = roster.shards_of(node).map(|shard| self.gained(&[shard], size)).sum();
+        own.max(self.gained(&Vec::from_iter(neighbours), size))
+    }
+
+    /// Returns how much more the machines would hold together. Each remaining group takes a part of those that retire.
+    fn gained(&self, machines: &[MachineId], size: impl Fn(&Group<'a>) -> u64) -> u64 {
+        let retired = self.groups.iter().filter(|group| self.after.has_removed_group(group.id));
+        let inherited = retired.map(&size).sum::<u64>() / (self.after.groups.len() as u64 - 1).max(1);
+        let held = |roster: &Roster, inherited: u64| -> u64 {
+            let copies =
+                |group| roster.members_of(group).iter().filter(|id| machines.contains(id)).count() as u64;
+            self.groups.iter().map(|group| copies(group.id) * (size(group) + inherited)).sum()
+        };
+        held(self.after, inherited).saturating_sub(held(&self.census.roster, 0))
     }
 
     /// Returns a machine whose new records would take it past its limit on leaves, where its groups refuse puts. They are
@@ -39,7 +50,7 @@ impl<'a> Forecast<'a> {
         let memory: u64 = self.census.up().map(|status| status.metadata.bytes).sum();
         let memory_a_byte = memory as f64 / bytes.max(1) as f64;
         self.census.up().find_map(|status| {
-            let gained = (self.bytes_gained(status.machine) as f64 * memory_a_byte) as u64;
+            let gained = (self.gained(&[status.machine], Group::bytes) as f64 * memory_a_byte) as u64;
             let then = MetadataUse { bytes: status.metadata.bytes + gained, ..status.metadata };
             (gained > 0 && then.is_at_limit()).then_some(status.machine)
         })

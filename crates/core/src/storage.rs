@@ -34,9 +34,11 @@ pub const LOG_RESERVE_BYTES: u64 = 1 << 20;
 pub const STORE_RESERVE_BYTES: u64 = 1 << 20;
 
 /// How many bytes of a disk a machine's pages and log take, and how many more they can before it counts as full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskSpace {
     pub used: u64,
+    /// The log's part of that.
+    pub log: u64,
     /// What its index and its ballast take beside that.
     pub index: u64,
     pub ballast: u64,
@@ -44,7 +46,12 @@ pub struct DiskSpace {
     /// How many must be freed for a full disk to have room.
     pub shortfall: u64,
     pub total: u64,
+    pub id: Option<DiskId>,
 }
+
+/// Tells a file system from all others, on any computer, until the next reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskId(pub u64);
 
 /// The number of a log batch. The first is 1, and there are no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -9,10 +9,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use rightlink_protocol::storage::{DiskSpace, STORE_RESERVE_BYTES};
+use rightlink_protocol::storage::{DiskId, DiskSpace, STORE_RESERVE_BYTES};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ballast::Ballast;
 use crate::fs::{Capacity, FileSystem};
+use crate::identity::mark::uptime;
 
 /// How often a full disk is looked at again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
@@ -27,6 +29,7 @@ pub(crate) struct Room {
     pub ballast: Ballast,
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
+    id: Option<DiskId>,
     /// Changes are announced under this lock, so that they arrive in order.
     full: Mutex<bool>,
     waiting_writes: AtomicUsize,
@@ -53,6 +56,10 @@ impl Room {
     pub fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Room {
         Room {
             ballast: Ballast::new(fs.clone(), dir),
+            id: fs
+                .device(dir)
+                .zip(uptime())
+                .map(|(device, uptime)| DiskId(xxh3_64_with_seed(&device.to_le_bytes(), uptime.boot))),
             fs,
             dir: dir.to_owned(),
             full: Mutex::new(false),
@@ -87,11 +94,13 @@ impl Room {
         let (index, ballast) = (self.entry_bytes.load(Ordering::Relaxed), self.ballast.held_bytes());
         Some(DiskSpace {
             used: pages + log,
+            log,
             index,
             ballast,
             headroom: room.saturating_sub(reserve),
             shortfall,
             total,
+            id: self.id,
         })
     }
 

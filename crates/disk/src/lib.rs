@@ -176,6 +176,11 @@ impl Disk {
         self.context.room.space()
     }
 
+    /// Returns how much of the disk a page takes, once it is stored. Never waits for the device.
+    pub fn page_bytes(&self, id: rightlink_protocol::storage::PageId) -> Option<u64> {
+        self.readers.page_bytes(id)
+    }
+
     /// What the disk had found by its last commit. Never waits for the device.
     pub fn trouble(&self) -> FileTrouble {
         *self.context.trouble.lock().unwrap()

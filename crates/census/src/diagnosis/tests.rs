@@ -500,3 +500,16 @@ fn a_load_that_two_machines_could_not_carry_is_noted() {
     assert!(said.contains("no room for the loss of a zone") && said.contains("85% utilized"), "{said}");
     assert!(notes_at([85, 85, 85], [""; 3]).contains("no room for the loss of a machine"));
 }
+
+#[test]
+fn the_room_that_a_drain_needs_is_that_of_the_compressed_pages() {
+    let mut census = progress([(1, 1000); 3]);
+    let (group, spare) = (GroupId(1), MachineId(4));
+    census.roster.machines.insert(spare, census.roster.machines[&MEMBERS[0]].clone());
+    census.roster.machines.get_mut(&spare).unwrap().address = "spare:1".into();
+    let mut after = census.roster.clone();
+    after.groups.get_mut(&group).unwrap().members[2] = spare;
+    assert_eq!(crate::Forecast::new(&census, &after).disk_bytes_gained(spare), 1000 << 20);
+    census.roster.groups.get_mut(&group).unwrap().ext.size.disk = 100 << 20;
+    assert_eq!(crate::Forecast::new(&census, &after).disk_bytes_gained(spare), 100 << 20);
+}

@@ -60,7 +60,7 @@ use serde::{Deserialize, Serialize};
 use self::amendment::History;
 pub use self::amendment::RosterDelta;
 use self::capacity::Capacities;
-pub use self::capacity::{LIKE_DISKS, Measurements, Size};
+pub use self::capacity::{LIKE_DISKS, Measurements, ROOMY_PERCENT, Size, Space};
 pub use self::change::{Change, Description, Draft};
 pub use self::domains::{Domain, Domains};
 use self::drops::PendingDrops;
@@ -213,8 +213,10 @@ pub struct MachineEntry {
 extension! {
     #[derive(Eq)]
     pub struct MachineEntryExt for MachineEntry {
-        /// What its replicas may take together, once it has said. Needs format 11.
+        /// What its replicas may take together, once it has said. Of a disk that it shares, this is an equal part. Needs format 11.
         110 => pub capacity: Option<Size>,
+        /// What it has said. Needs format 11.
+        111 => pub space: Option<Space>,
     }
 }
 

@@ -62,6 +62,11 @@ pub trait FileSystem: Send + Sync {
 
     /// Measures the file system that holds `path`.
     fn capacity(&self, path: &Path) -> io::Result<Capacity>;
+
+    /// Returns the number that this computer has for the file system that holds `path`, if it can tell.
+    fn device(&self, _path: &Path) -> Option<u64> {
+        None
+    }
 }
 
 /// An open file. A read that reaches beyond its end fails with [`ErrorKind::UnexpectedEof`], and so may one that merely

@@ -73,6 +73,11 @@ impl FileSystem for OsFs {
             free_bytes: about.f_bavail * about.f_frsize,
         })
     }
+
+    fn device(&self, path: &Path) -> Option<u64> {
+        // The directory may be about to be made.
+        path.ancestors().find_map(|path| fs::metadata(path).ok()).map(|about| about.dev())
+    }
 }
 
 fn open_or_create(path: &Path) -> io::Result<fs::File> {

@@ -73,6 +73,10 @@ impl Directory {
         Some((page.clone(), Pin { offset, reads: self.reads.clone() }))
     }
 
+    pub fn page_bytes(&self, id: PageId) -> Option<u64> {
+        self.places.get(&id).map(|page| page.place.extent.len)
+    }
+
     pub fn allow_heads(&mut self, bytes: usize) {
         self.most_head_bytes = bytes;
         self.make_room(0);

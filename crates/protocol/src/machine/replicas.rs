@@ -7,7 +7,7 @@ use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
 use super::identity::roll_call::RollCall;
-use super::room::FreshStart;
+use super::room::{self, FreshStart, Rebuilds, Scales};
 use crate::admin::ReplicaStatus;
 use crate::base::raft::Membership;
 use crate::checkpoint::Checkpoints;
@@ -33,6 +33,8 @@ pub struct Replicas {
     started_at: Time,
     pub roll_call: RollCall,
     fresh_start: FreshStart,
+    rebuilds: Rebuilds,
+    pub scales: Scales,
 }
 
 impl Replicas {
@@ -45,9 +47,17 @@ impl Replicas {
         let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
         by_group.values().for_each(|replica| replica.spare_mark(&mut env.storage));
-        let (dropped, roll_call, fresh_start) = Default::default();
-        let mut replicas =
-            Replicas { by_group, dropped, checkpoints, started_at: env.now, roll_call, fresh_start };
+        let (dropped, roll_call, fresh_start, rebuilds, scales) = Default::default();
+        let mut replicas = Replicas {
+            by_group,
+            dropped,
+            checkpoints,
+            started_at: env.now,
+            roll_call,
+            fresh_start,
+            rebuilds,
+            scales,
+        };
         replicas.follow_roster(env);
         replicas
     }
@@ -399,6 +409,11 @@ impl Replicas {
     }
 
     fn set_aside_kept(&mut self, env: &mut Env) {
+        let mut rebuilds = std::mem::take(&mut self.rebuilds);
+        while let Some(group) = rebuilds.tick(env.now - self.started_at, self, env) {
+            self.get_mut(group).expect("it was just seen").begin_setting_aside(env);
+        }
+        self.rebuilds = rebuilds;
         let done =
             self.by_group.iter_mut().filter_map(|(&group, replica)| replica.set_aside(env).then_some(group));
         for group in Vec::from_iter(done) {
@@ -433,9 +448,11 @@ impl Replicas {
         env.storage.pages.keeps_uppers = env.storage.cache.has_room_for_uppers();
         let session_bytes = self.iter().map(|replica| replica.core().state.ledger.sessions.total_bytes());
         env.net.load.session_memory.tick(session_bytes.sum(), env.now);
+        env.health.is_nearly_full = room::is_nearly_full(env);
+        let weight = room::weight_of_bytes(self, env);
         env.net.load.gauge.tick(
             env.net.cx.now,
-            bytes,
+            (bytes, weight),
             env.net.cx.me,
             &env.net.load.loads,
             &env.net.cx.limits,

@@ -77,6 +77,8 @@ extension! {
         97 => pub is_history_at_risk: bool,
         /// How often its log has gone on by an operator's word, or zero if it has lost data.
         99 => pub leaps_logged: u64,
+        /// Its disk should be given no more records for the sake of balance. It needs format 11.
+        110 => pub is_nearly_full: bool,
     }
 }
 

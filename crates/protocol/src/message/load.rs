@@ -23,7 +23,8 @@ pub struct MachineLoad {
     pub handicap: f32,
     /// That it can put to use.
     pub cores: f32,
-    /// Of all its replicas, [scaled](crate::roster::Roster::scale_of) to a disk of the usual size.
+    /// Of all its replicas, [scaled](crate::roster::Roster::scale_of) to a disk of the usual size. From format 11 on, this allows for
+    /// compression.
     pub bytes: f32,
     /// Bytes a second.
     pub growth: f32,
@@ -87,6 +88,8 @@ extension! {
         2 => pub follower_steal_percent: u8,
         /// The scale of the members that have the smallest disks, unless those are of the usual size. Needs format 11.
         110 => pub scale: Option<f32>,
+        /// It is closed because a member's disk is nearly full. Needs format 11.
+        111 => pub is_nearly_full: bool,
     }
 }
 

@@ -344,6 +344,7 @@ impl Member {
             self.carry_out_effects(now, clients)?;
         }
         self.machine.handle_congestion(self.peers.congested());
+        self.machine.weigh_replicas(|page| self.disk.page_bytes(page));
         let due = self.machine.poll(self.time(now), &mut self.effects);
         self.is_behind = due <= self.time(now);
         let peers_due = self.carry_out_effects(now, clients)?;

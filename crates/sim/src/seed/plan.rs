@@ -163,6 +163,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
     };
     Setup {
         disk_bytes: &[],
+        compresses: false,
         recovery_grace: Duration::ZERO,
         seed: rng.u64(..),
         machines,

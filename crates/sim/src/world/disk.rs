@@ -105,6 +105,12 @@ pub struct Watermark {
     pub mark: Option<Mark>,
 }
 
+/// Returns what a page takes of a disk. If that compresses, a stretch which begins with a zero takes one byte.
+fn stored_bytes(page: &[u8], compresses: bool) -> u64 {
+    let stored = |stretch: &[u8]| if stretch[0] == 0 { 1 } else { stretch.len() };
+    (if compresses { page.chunks(509).map(stored).sum() } else { page.len() }) as u64
+}
+
 impl Image {
     /// Says whether a row or the log holds this encoded entry of the audit trail.
     pub fn has_audit_entry(&self, entry: &[u8]) -> bool {
@@ -145,8 +151,12 @@ impl Image {
     }
 
     /// Returns the size of all the pages.
-    pub fn page_bytes(&self) -> u64 {
-        self.pages.values().flatten().map(|page| page.len() as u64).sum()
+    pub fn page_bytes(&self, compresses: bool) -> u64 {
+        self.pages.values().flatten().map(|page| stored_bytes(page, compresses)).sum()
+    }
+
+    pub fn bytes_of(&self, id: PageId, compresses: bool) -> Option<u64> {
+        Some(stored_bytes(self.pages.get(&id)?.as_ref()?, compresses))
     }
 
     fn append(&mut self, batch: &LogBatch) -> Result<(), Violation> {
@@ -410,7 +420,7 @@ impl Disk {
             self.log_room_bytes = LOG_RESERVE_BYTES - LOG_SECTOR_BYTES;
         }
         if health == DiskHealth::Exhausted && self.health != health {
-            self.most_page_bytes = self.image.page_bytes() + 2 * STORE_RESERVE_BYTES;
+            self.most_page_bytes = self.image.page_bytes(false) + 2 * STORE_RESERVE_BYTES;
         }
         std::mem::replace(&mut self.health, health)
     }
@@ -437,7 +447,7 @@ impl Disk {
     }
 
     fn exhausted_store_room(&self) -> u64 {
-        self.most_page_bytes.saturating_sub(self.image.page_bytes())
+        self.most_page_bytes.saturating_sub(self.image.page_bytes(false))
     }
 
     fn read_parts(&mut self, page: PageId, parts: Vec<PartRequest>) {

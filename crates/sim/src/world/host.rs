@@ -177,6 +177,12 @@ impl Host {
         self.process.iter_mut().for_each(|process| process.machine.note_space(space));
     }
 
+    pub fn weigh_replicas(&mut self, compresses: bool) {
+        if let Some(process) = &mut self.process {
+            process.machine.weigh_replicas(|page| self.disk.image.bytes_of(page, compresses));
+        }
+    }
+
     pub fn start(&self) -> Option<Start> {
         self.process.as_ref().map(|process| process.start)
     }

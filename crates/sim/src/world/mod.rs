@@ -86,6 +86,8 @@ pub struct Setup {
     pub cache_bytes: usize,
     /// The sizes of the machines' disks, repeated as often as needed. With none, disks have no size.
     pub disk_bytes: &'static [u64],
+    /// Whether zeros take no room on those disks.
+    pub compresses: bool,
     /// The usual time for a message to travel, and for a disk to sync.
     pub latency: Duration,
     pub sync_time: Duration,
@@ -116,6 +118,7 @@ impl Default for Setup {
             limits: Limits::default(),
             cache_bytes: 1 << 20,
             disk_bytes: &[],
+            compresses: false,
             latency: Duration::from_micros(200),
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
@@ -232,7 +235,7 @@ impl World {
 
     /// Returns the size of the pages on the machine's disk.
     pub fn page_bytes(&self, id: MachineId) -> u64 {
-        self.hosts[&id].disk.image.page_bytes()
+        self.hosts[&id].disk.image.page_bytes(self.setup.compresses)
     }
 
     pub fn is_paused(&self, id: MachineId) -> bool {

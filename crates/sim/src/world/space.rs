@@ -15,9 +15,10 @@ impl World {
 
     pub(super) fn space_of(&self, id: MachineId) -> Option<DiskSpace> {
         let (size, disk) = (self.disk_bytes(id)?, &self.hosts[&id].disk);
-        let used = disk.image.page_bytes() + disk.live_log_bytes();
+        let used = disk.image.page_bytes(self.setup.compresses) + disk.live_log_bytes();
         let headroom = if disk.health.is_full() { 0 } else { size.saturating_sub(used) };
-        Some(DiskSpace { used, index: 0, ballast: 0, headroom, shortfall: size / 8, total: size })
+        let log = disk.live_log_bytes();
+        Some(DiskSpace { used, log, headroom, shortfall: size / 8, total: size, ..DiskSpace::default() })
     }
 
     /// Tells every machine how full its disk is. The sizes are chosen so that all records fit, if they are placed well.
@@ -28,6 +29,10 @@ impl World {
             }
             let space = self.space_of(id);
             self.host(id).note_space(space);
+            if space.is_some() {
+                let compresses = self.setup.compresses;
+                self.host(id).weigh_replicas(compresses);
+            }
         }
         Ok(())
     }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminRequest, Chore};
-use rightlink_protocol::roster::{Settings, is_stash};
+use rightlink_protocol::admin::{AdminRequest, Chore, Move};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings, is_roster_group, is_stash};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, World};
+use rightlink_tree::Level;
 use rightlink_wire::{Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -35,11 +36,16 @@ fn with_last_copies(seed: u64) -> Result<World> {
     world.await_groups()?;
     world.hold(Chore::Balance, 3600 * SECOND);
     world.run_for(2 * SECOND)?;
+    lose_writes(&mut world, seed)?;
+    Ok(world)
+}
+
+fn lose_writes(world: &mut World, seed: u64) -> Result {
     RESTORED.into_iter().try_for_each(|id| world.inject(Fault::Backup(id)))?;
     if seed.is_multiple_of(3) {
         world.inject(Fault::Crash(RESTORED[0], Crash::Kill))?;
     }
-    put(&mut world, last_copies())?;
+    put(world, last_copies())?;
     // With some seeds the last writes are only in the log, and are not known there to be committed.
     world.run_for((seed % 3 * 4) as u32 * SECOND)?;
     world.machines().into_iter().try_for_each(|id| world.inject(Fault::Crash(id, Crash::PowerCut)))?;
@@ -51,8 +57,7 @@ fn with_last_copies(seed: u64) -> Result<World> {
     world.run_for(SECOND)?;
     RESTORED.into_iter().for_each(|id| world.tell(id, &AdminRequest::Vouch));
     world.run_for(2 * SECOND)?;
-    put(&mut world, (0..20).map(|n| format!("later-{n}")))?;
-    Ok(world)
+    put(world, (0..20).map(|n| format!("later-{n}")))
 }
 
 #[test]
@@ -85,5 +90,41 @@ fn no_crash_while_a_replica_is_set_aside_loses_its_last_copies() -> Result {
             "seed {seed}: {saved:?}"
         );
     }
+    Ok(())
+}
+
+/// Bug 814. The keeper has room for a second copy of three groups, and not of all six. The world fails a run in which a disk overflows.
+#[test]
+fn no_more_replicas_are_set_aside_than_the_disk_can_hold_copies_of() -> Result {
+    let settings = Settings { leaf_records: 8, leaf_bytes: 8 << 20, ..Settings::default() };
+    let mut world =
+        World::new(Setup { settings, disk_bytes: &[4500 << 10, 1 << 30, 1 << 30], ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 3600 * SECOND);
+    put(&mut world, last_copies())?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let groups =
+        Vec::from_iter(world.roster().groups.keys().copied().filter(|&group| !is_roster_group(group)));
+    for (key, to) in last_copies().step_by(7).zip(groups) {
+        let wish = Move { level: Level::LEAF, key: key.as_bytes().into(), neighbours: 0, to };
+        // The giver may first have to find the receiver's leader.
+        for _ in 0..2 {
+            world.tell(world.leader_of(FIRST_GROUP).expect("it serves"), &AdminRequest::Move(wish.clone()));
+            world.run_for(SECOND)?;
+        }
+        for n in 0..8 {
+            let write = Write::Put { key: format!("{key}/{n}").into(), value: vec![7; 60 << 10].into() };
+            assert!(world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.is_ok());
+        }
+        // A checkpoint frees the pages that the splits have left.
+        world.run_for(25 * SECOND)?;
+    }
+    lose_writes(&mut world, 1)?;
+    put(&mut world, last_copies().map(|key| key + "/later"))?;
+    world.inject(Fault::Restart(KEEPER))?;
+    world.run_for(60 * SECOND)?;
+    let unsalvaged = world.machine(KEEPER).unwrap().status().unsalvaged;
+    let stashes = unsalvaged.iter().filter(|&&group| is_stash(group)).count();
+    assert!(0 < stashes && stashes < unsalvaged.len(), "{unsalvaged:?}");
     Ok(())
 }

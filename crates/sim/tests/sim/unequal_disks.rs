@@ -72,6 +72,34 @@ fn small_machines_that_join_are_not_filled() -> Result {
     world.check_history()
 }
 
+/// Stores 12 MiB that do not compress, and 48 MiB that take next to no room, in a range of their own.
+fn cluster_with_mixed_records(disk_bytes: &'static [u64]) -> Result<(World, ClientNo)> {
+    let limits = Limits { run_bytes: 256 << 10, ..Limits::default() };
+    let mut world = World::new(Setup { disk_bytes, compresses: true, limits, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for n in 0..3000 {
+        let write = Write::Put { key: format!("zeros/{n:06}").into(), value: vec![0; 16 << 10].into() };
+        assert!(world.call(client, Op::Write { id: None, write }, 2 * SECOND)?.result.is_ok(), "put {n}");
+        world.run_for(SECOND / 100)?;
+    }
+    store(&mut world, client, 0..1500)?;
+    world.run_for(20 * SECOND)?;
+    Ok((world, client))
+}
+
+/// Bug 818.
+#[test]
+fn small_machines_that_join_are_not_filled_although_only_some_records_compress() -> Result {
+    let (mut world, client) =
+        cluster_with_mixed_records(&[30 * MIB, 30 * MIB, 30 * MIB, 7 * MIB, 7 * MIB, 7 * MIB])?;
+    (0..3).try_for_each(|_| join(&mut world))?;
+    let fills = fills_at_rest(&mut world)?;
+    assert!(fills.iter().all(|&fill| fill < 0.6), "{fills:.2?}");
+    store(&mut world, client, 1500..1520)?;
+    world.check_history()
+}
+
 #[test]
 fn disks_fill_in_proportion_through_a_join_a_drain_and_a_repair() -> Result {
     const DISKS: &[u64] = &[40 * MIB, 40 * MIB, 20 * MIB, 40 * MIB, 20 * MIB, 10 * MIB, 40 * MIB, 60 * MIB];

@@ -124,7 +124,7 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
         ));
     }
     census.up().filter(|status| after.machines.contains_key(&status.machine)).find_map(|status| {
-        let gained: u64 = after.shards_of(status.machine).map(|shard| forecast.bytes_gained(shard)).sum();
+        let gained = forecast.disk_bytes_gained(status.machine);
         let (needed, free) = (ROOM_FACTOR * gained, if status.disk_full { 0 } else { status.free_bytes? });
         (status.disk_full || free < needed).then(|| {
             let (address, free, needed) = (census.address(status.machine), HumanBytes(free), HumanBytes(needed));

@@ -7,6 +7,7 @@ use rightlink_tree::GroupId;
 use super::shares::Zone;
 use super::{Move, shares};
 use crate::base::planted::planted;
+use crate::roster::capacity::{Pool, ROOMY_PERCENT};
 use crate::roster::{Domain, Domains, REPLICAS, ROSTER_REPLICAS, Room, Roster, Size, Stage, is_roster_group};
 use crate::{Format, MachineId};
 
@@ -17,9 +18,8 @@ const ZONES_TRIED: usize = 8;
 const HOSTS_TRIED_IN_A_ZONE: usize = 3;
 const MACHINES_TRIED_ON_A_HOST: usize = 3;
 
-/// A machine has room for a replica that would take it to at most this percentage of its capacity.
-const ROOMY_PERCENT: u64 = 85;
-/// Beyond this it gives seats away. The gap keeps them from going to and fro.
+/// Beyond this a machine gives seats away. The gap to [`ROOMY_PERCENT`] keeps them from going to and fro. No copy takes a disk further,
+/// since the figures are coarse, and the log and the next puts need room too.
 const OVERFULL_PERCENT: u64 = 92;
 /// Up to this it takes a seat for the sake of even work, even from a machine that is less full.
 const NEARLY_EMPTY_PERCENT: u64 = 25;
@@ -29,6 +29,7 @@ const NEARLY_EMPTY_PERCENT: u64 = 25;
 pub struct Layout<'a> {
     roster: &'a Roster,
     machines: BTreeMap<MachineId, Machine>,
+    disks: Vec<Disk>,
     /// Enough zones are up that none need hold a majority of a group.
     can_spread: bool,
     /// The same holds of hosts.
@@ -41,8 +42,16 @@ pub struct Layout<'a> {
     moves: Vec<Move>,
 }
 
+/// A file system, with all the machines on it.
+#[derive(Default)]
+struct Disk {
+    pool: Pool,
+    held: u64,
+}
+
 struct Machine {
     zone: usize,
+    disk: usize,
     /// Seats are given in proportion to this.
     weight: usize,
     /// The most seats that it should have.
@@ -71,8 +80,9 @@ impl Machine {
         (2 * self.groups.len() + 1) * (SCALE / self.weight)
     }
 
-    fn percent_used(&self) -> u64 {
-        self.held.percent_of(self.capacity).larger_part()
+    /// Returns how much of its own part of the disk, or of its memory, it would use with so much more.
+    fn percent_of_share(&self, added: Size) -> u64 {
+        (self.held + added).percent_of(self.capacity).larger_part()
     }
 
     /// If it has said before format 11 that it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
@@ -88,6 +98,7 @@ impl<'a> Layout<'a> {
     pub fn of(roster: &'a Roster) -> Layout<'a> {
         let (mut numbers, mut zones, mut machines) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
         let (mut nodes, mut hosts) = (BTreeMap::new(), BTreeMap::new());
+        let (mut disk_numbers, mut disks) = (BTreeMap::new(), Vec::<Disk>::new());
         let is_strict = roster.format() >= Format::V10;
         let domains = if is_strict { roster.domains() } else { Domains::WITHOUT_HOSTS };
         let has_hosts =
@@ -104,10 +115,16 @@ impl<'a> Layout<'a> {
                 host @ Domain::Host(_) if has_hosts => *hosts.entry(host).or_insert(id),
                 _ => id,
             };
+            // A missing machine's figures are old, and its files stay when its seats go. To its neighbours they are another program's.
+            let is_apart = entry.missing || entry.ext.space.is_none();
+            let disk = *disk_numbers.entry((entry.disk(), is_apart.then_some(id))).or_insert(disks.len());
+            disks.resize_with(disk_numbers.len(), Disk::default);
+            entry.ext.space.into_iter().for_each(|space| disks[disk].pool.add(space));
             machines.insert(
                 id,
                 Machine {
                     zone,
+                    disk,
                     weight,
                     limit: 0,
                     host,
@@ -138,6 +155,7 @@ impl<'a> Layout<'a> {
                 }
             }
         }
+        machines.values().for_each(|machine| disks[machine.disk].held += machine.held.disk);
         let (groups, mut limits) = (roster.tree_groups().count(), BTreeMap::new());
         for Machine { zone, weight, limit, .. } in machines.values_mut() {
             *limit =
@@ -151,6 +169,7 @@ impl<'a> Layout<'a> {
         Layout {
             roster,
             machines,
+            disks,
             can_spread,
             can_spread_over_hosts,
             is_strict,
@@ -193,8 +212,8 @@ impl<'a> Layout<'a> {
 
     /// Whether `new` would be nearly empty with a replica of `group`, or no fuller than `old` is.
     pub fn keeps_disks_even(&self, old: MachineId, new: MachineId, group: GroupId) -> bool {
-        self.percent_with(new, group).larger_part()
-            <= self.machines[&old].percent_used().max(NEARLY_EMPTY_PERCENT)
+        self.machines[&new].percent_of_share(self.added_by(group, new))
+            <= self.machines[&old].percent_of_share(Size::default()).max(NEARLY_EMPTY_PERCENT)
     }
 
     pub fn groups_of(&self, machine: MachineId) -> &[GroupId] {
@@ -229,7 +248,7 @@ impl<'a> Layout<'a> {
         let is_overdrawn = |machine: &Machine| {
             let is_short = !machine.room.takes_replicas() && machine.groups.len() > machine.limit;
             let is_measured = machine.capacity != Size::default();
-            machine.is_usable && (is_short || (is_measured && machine.percent_used() > OVERFULL_PERCENT))
+            machine.is_usable && (is_short || (is_measured && self.percent_used(machine) > OVERFULL_PERCENT))
         };
         let overdrawn = self.machines.iter().filter(|(_, machine)| is_overdrawn(machine));
         overdrawn.map(|(&id, machine)| (id, machine.groups.clone())).collect()
@@ -239,11 +258,26 @@ impl<'a> Layout<'a> {
         self.seats(machine) > self.machines[&machine].limit
     }
 
+    /// Returns what a seat in `group` would add to the machine, which may still have a copy.
+    fn added_by(&self, group: GroupId, id: MachineId) -> Size {
+        let entry = &self.roster.groups[&group];
+        if entry.leaving().contains(&id) { Size::default() } else { entry.ext.size }
+    }
+
+    /// Returns how full the machine's memory and its whole disk would be with so much more.
+    fn percent_beyond(&self, machine: &Machine, added: Size) -> Size {
+        let disk = &self.disks[machine.disk];
+        (Size { disk: disk.held, ..machine.held } + added)
+            .percent_of(Size { disk: disk.pool.capacity(), ..machine.capacity })
+    }
+
+    fn percent_used(&self, machine: &Machine) -> u64 {
+        self.percent_beyond(machine, Size::default()).larger_part()
+    }
+
     /// Returns how full the machine would be with a replica of `group`.
     fn percent_with(&self, id: MachineId, group: GroupId) -> Size {
-        let (machine, entry) = (&self.machines[&id], &self.roster.groups[&group]);
-        let added = if entry.leaving().contains(&id) { Size::default() } else { entry.ext.size };
-        (machine.held + added).percent_of(machine.capacity)
+        self.percent_beyond(&self.machines[&id], self.added_by(group, id))
     }
 
     /// Whether the machine could take a replica of `group`, and would still have room to spare.
@@ -368,9 +402,10 @@ impl<'a> Layout<'a> {
         let without_margin = || {
             let ranked = usable().filter_map(|(&id, machine)| {
                 let then = self.percent_with(id, group);
-                let fits_disk = machine.room.takes_replicas() && then.disk <= 100;
-                let percent = machine.percent_used_with_another().or(fits_disk.then(|| then.larger_part()))?;
                 let has_copy = entry.leaving().contains(&id);
+                let fits_disk = machine.room.takes_replicas()
+                    && (then.disk <= OVERFULL_PERCENT || (has_copy && then.disk <= 100));
+                let percent = machine.percent_used_with_another().or(fits_disk.then(|| then.larger_part()))?;
                 let excess = if has_copy { 0 } else { percent.saturating_sub(100) };
                 (excess == 0 || lacks_a_copy)
                     .then(|| (excess, self.crowding(id, &mates), !has_copy, percent, id))
@@ -406,7 +441,7 @@ impl<'a> Layout<'a> {
         let may_take = |&(&id, machine): &(&MachineId, &Machine)| {
             machine.is_usable
                 && machine.room.takes_replicas()
-                && machine.percent_used() < ROOMY_PERCENT
+                && self.percent_used(machine) < ROOMY_PERCENT
                 && is_free(id, machine)
         };
         let mut takers: Vec<_> = self.machines.iter().filter(may_take).collect();
@@ -453,6 +488,7 @@ impl<'a> Layout<'a> {
                 let entry = &self.roster.groups[&group];
                 if !planned.new.is_some_and(|id| entry.leaving().contains(&id)) {
                     new.held = new.held + entry.ext.size;
+                    self.disks[new.disk].held += entry.ext.size.disk;
                 }
                 new.groups.push(group);
                 (new.arrivals, new.is_receiving) = (new.arrivals + 1, true);

@@ -58,6 +58,8 @@ const FAILURES_TO_CONVICT: u32 = 4;
 #[derive(Default)]
 pub struct Health {
     pub disk_full: bool,
+    /// The disk should be given no more records for the sake of balance.
+    pub is_nearly_full: bool,
     pub free_bytes: Option<u64>,
     pub space: Option<crate::storage::DiskSpace>,
     pub watermark: WatermarkPlace,

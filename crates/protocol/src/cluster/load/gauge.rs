@@ -71,12 +71,20 @@ pub struct LoadMeter {
 
 impl LoadMeter {
     /// Notes that the machine holds `bytes`, and takes a reading if one is due.
-    pub fn tick(&mut self, now: Time, bytes: usize, me: MachineId, loads: &Loads, limits: &Limits) {
-        self.burden.bytes = bytes as f32;
-        let (at, before) = *self.last_reading.get_or_insert((now, self.burden.bytes));
+    pub fn tick(
+        &mut self,
+        now: Time,
+        (bytes, weight): (usize, f32),
+        me: MachineId,
+        loads: &Loads,
+        limits: &Limits,
+    ) {
+        let bytes = bytes as f32;
+        self.burden.bytes = weight * bytes;
+        let (at, before) = *self.last_reading.get_or_insert((now, bytes));
         if now - at >= READING_SPAN {
-            self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
-            self.last_reading = Some((now, self.burden.bytes));
+            self.burden.growth = weight * (bytes - before) / (now - at).as_secs_f32();
+            self.last_reading = Some((now, bytes));
             self.read_congestion(now, me, loads, limits);
         }
     }
@@ -211,7 +219,13 @@ mod tests {
         gauge.burden.rate = 20_000.0;
         for (second, &millis) in (0..).zip(round_millis) {
             gauge.handle_read_round(Duration::from_millis(millis), Time::ZERO);
-            gauge.tick(Time::ZERO + READING_SPAN * second, 0, MachineId(9), &loads, &Limits::default());
+            gauge.tick(
+                Time::ZERO + READING_SPAN * second,
+                (0, 1.0),
+                MachineId(9),
+                &loads,
+                &Limits::default(),
+            );
         }
         gauge.burden.handicap
     }

@@ -409,12 +409,8 @@ fn in_format_9_a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_m
         machine.env.net.cx.limits.metadata_bytes =
             least.bytes as usize + memory * in_memory - least.limit_bytes as usize;
         machine.note_space(Some(crate::storage::DiskSpace {
-            used: 0,
-            index: 0,
-            ballast: 0,
             headroom: (disk * on_disk) as u64,
-            shortfall: 0,
-            total: 0,
+            ..Default::default()
         }));
         trio.run_ms(3000);
         assert_eq!(trio.machine(leader).roster().machines[&small].room, room, "{memory}, {disk}");
@@ -553,9 +549,7 @@ fn a_follower_with_no_memory_to_spare_keeps_no_log_for_a_member_that_lags() {
 fn a_follower_with_little_room_keeps_few_entries_unapplied_and_catches_up_later() {
     let mut trio = Trio::with(Default::default());
     let [leader, small, _] = trio.roles();
-    let (used, index, ballast, shortfall) = Default::default();
-    let space =
-        crate::storage::DiskSpace { used, index, ballast, headroom: 8 << 20, shortfall, total: 64 << 20 };
+    let space = crate::storage::DiskSpace { headroom: 8 << 20, total: 64 << 20, ..Default::default() };
     trio.machine_mut(small).note_space(Some(space));
     trio.disk(small).is_stalled = true;
     for _ in 0..64 {
@@ -567,4 +561,19 @@ fn a_follower_with_little_room_keeps_few_entries_unapplied_and_catches_up_later(
     assert!(unapplied < 2 * MIB, "{unapplied} bytes are unapplied");
     trio.disk(small).is_stalled = false;
     trio.run_until(|trio| trio.last_logged(small) == trio.last_logged(leader));
+}
+
+/// Bug 818.
+#[test]
+fn a_group_is_closed_to_cold_data_while_any_member_has_a_nearly_full_disk() {
+    let mut trio = Trio::new();
+    let [leader, small, _] = trio.roles();
+    for (headroom, is_open) in [(10 << 20, false), (30 << 20, true)] {
+        let space =
+            crate::storage::DiskSpace { used: 90 << 20, headroom, total: 1 << 30, ..Default::default() };
+        trio.machine_mut(small).note_space(Some(space));
+        trio.run_ms(2000);
+        let load = trio.machine(leader).env.load.loads.get(GROUP).unwrap();
+        assert_eq!((load.is_open, load.takes_edges), (is_open, true));
+    }
 }

@@ -174,9 +174,13 @@ impl Retirement {
 
     /// The emptiest of a few groups that are drawn at random, so that groups which retire together choose apart.
     fn heir(&mut self, env: &mut Network) -> Option<GroupId> {
-        if self.heir.is_none_or(|(_, until)| env.now >= until) {
+        let is_nearly_full = |group| env.load.loads.get(group).is_some_and(|load| load.ext.is_nearly_full);
+        let has_filled = self.heir.is_some_and(|(heir, _)| is_nearly_full(heir));
+        if has_filled || self.heir.is_none_or(|(_, until)| env.now >= until) {
             let open = env.cx.roster.groups.keys().copied().filter(|&group| env.cx.roster.is_open(group));
-            let mut drawn = env.rng.choose_multiple(open, HEIRS_COMPARED);
+            let (full, roomy): (Vec<_>, Vec<_>) = open.partition(|&group| is_nearly_full(group));
+            let mut drawn =
+                env.rng.choose_multiple(if roomy.is_empty() { full } else { roomy }, HEIRS_COMPARED);
             env.rng.shuffle(&mut drawn);
             // After a refusal any group will do, since the emptiest may be the one that refuses.
             drawn.truncate(if self.heir.is_some() { HEIRS_COMPARED } else { 1 });

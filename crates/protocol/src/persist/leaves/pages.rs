@@ -56,7 +56,11 @@ impl Page {
     }
 
     pub fn is_shared(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+        self.claims() > 1
+    }
+
+    pub fn claims(&self) -> usize {
+        Arc::strong_count(&self.0)
     }
 }
 

@@ -20,12 +20,14 @@ pub enum Step {
 }
 
 impl Replica {
-    /// Takes the next step in setting a kept replica aside, if it should be. Returns whether that is done, and it may be dropped.
+    /// Begins to set a kept replica aside.
+    pub fn begin_setting_aside(&mut self, env: &mut Env) {
+        self.halt(env);
+        self.setting_aside = Some(Step::ApplyingLog);
+    }
+
+    /// Takes the next step in that, if it has begun. Returns whether it is done, and the replica may be dropped.
     pub fn set_aside(&mut self, env: &mut Env) -> bool {
-        if self.is_kept() && !self.is_halted && self.core.state.is_whole() && self.can_be_rebuilt(env) {
-            self.halt(env);
-            self.setting_aside = Some(Step::ApplyingLog);
-        }
         // Its last entries may have been acknowledged, and the stash has no log.
         if self.setting_aside == Some(Step::ApplyingLog) && self.apply_whole_log(env) {
             self.stash_everything();
@@ -36,22 +38,17 @@ impl Replica {
             && self.proxy.is_idle()
     }
 
-    /// Whether the group serves without this replica, and the machine has room for a copy of it beside the stash.
-    fn can_be_rebuilt(&self, env: &Env) -> bool {
-        let (group, generation) = (self.core.state.group(), self.core.consensus.membership().generation);
-        let fits = |bytes| {
-            let metadata = env.storage.cache.metadata(&env.limits);
-            let memory = metadata.bytes + self.core.state.nodes.metadata_bytes() as u64;
-            let needs_copy = env.roster.members_of(group).contains(&env.me);
-            memory <= metadata.limit_bytes
-                && !env.health.disk_full
-                && env.health.space.is_none_or(|space| !needs_copy || space.headroom > bytes)
-        };
-        let mut leaders = self.core.mates.live_leaders(generation, env);
+    /// If the replica is kept and its group serves without it, returns the size of the records that would take its place.
+    pub fn bytes_to_rebuild(&self, env: &Env) -> Option<u64> {
         // Until its restart check, the machine may not know which of its other replicas this one casts doubt on.
-        !env.identity.roster_check.is_pending()
-            && env.roster.recovery().is_none()
-            && leaders.any(|leader| !leader.leads_in_vain && fits(leader.bytes))
+        let may_begin = self.is_kept()
+            && !self.is_halted
+            && self.core.state.is_whole()
+            && !env.identity.roster_check.is_pending()
+            && env.roster.recovery().is_none();
+        let generation = may_begin.then(|| self.core.consensus.membership().generation)?;
+        let leaders = self.core.mates.live_leaders(generation, env);
+        leaders.filter(|leader| !leader.leads_in_vain).map(|leader| leader.bytes).min()
     }
 
     fn stash_everything(&mut self) {

@@ -67,6 +67,7 @@ impl ReplicaHeartbeat {
                     && env.load.gauge.is_queueing(env.now, &env.limits),
                 is_history_at_risk: env.format() >= crate::Format::V11
                     && history_room::is_nearly_used_up(env),
+                is_nearly_full: env.health.is_nearly_full,
                 ..Default::default()
             },
         }

@@ -245,6 +245,16 @@ impl Leaf {
         self.layers.iter().map(|layer| layer.page.id())
     }
 
+    /// Returns roughly what it takes of the disk, given the sizes of the stored pages. What is yet to be stored counts in full.
+    pub fn disk_bytes(&self, page_bytes: impl Fn(PageId) -> Option<u64>) -> u64 {
+        let share = |layer: &Layer<Page>| {
+            let sharers = if layer.clip.is_some() { layer.page.claims() } else { 1 };
+            Some(page_bytes(layer.page.id())? / sharers as u64)
+        };
+        let stored = self.layers.iter().map(share).sum::<Option<u64>>().filter(|_| !self.layers.is_empty());
+        stored.map_or(self.bytes.into(), |bytes| bytes + self.patch().map_or(0, |patch| patch.bytes() as u64))
+    }
+
     /// Returns its pages and its patch, unless it is only in memory.
     pub fn stack(&self) -> Option<Stack<PageId>> {
         (!self.layers.is_empty()).then(|| self.stack_of(self.pages()))

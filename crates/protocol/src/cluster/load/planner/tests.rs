@@ -145,7 +145,11 @@ impl Cluster {
         let follower_steal_percent = followers.map(steal_of).min().unwrap_or(0);
         Demand {
             load: Load {
-                ext: LoadExt { steal_percent: steal_of(&group.leader), follower_steal_percent, scale: None },
+                ext: LoadExt {
+                    steal_percent: steal_of(&group.leader),
+                    follower_steal_percent,
+                    ..LoadExt::default()
+                },
                 leader: group.leader,
                 has_edges: !spots.is_empty(),
                 burden: MachineLoad { handicap, growth: rate * BYTES_PER_REQUEST as f32, ..plain.burden },
