@@ -5,6 +5,7 @@ import gc
 import os
 import signal
 from contextlib import suppress
+from time import sleep
 
 import pytest
 from cluster import PATIENCE_S, Cluster, insist, until
@@ -132,6 +133,28 @@ def test_the_next_write_shuts_out_those_that_were_cancelled(shared: Cluster) -> 
             assert (id := tap.writes[-1].write_id).settled_below == id.number > 10
             assert all(answer.HasField("failure") for answer in tap.deliver_held())
             assert [row async for row in own.scan(Key(3), Key(4))] == [(key, b"next")]
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_a_write_shuts_out_one_whose_cancelled_task_has_yet_to_run(shared: Cluster, is_wrapped: bool) -> None:
+    """Bug 828. Before Python 3.12, `wait_for` has a task of its own, which hears of the cancellation a turn later."""
+    key, tap = Key(11, int(is_wrapped), "P"), Wiretap(shared.proxy)
+    tap.fate_of = for_value(b"cancelled", Fate.HOLD)
+
+    async def main() -> None:
+        async with AsyncClient(tap.address, timeout=PATIENCE_S) as own:
+            put = own.put(key, b"cancelled")
+            task = asyncio.create_task(asyncio.wait_for(put, PATIENCE_S) if is_wrapped else put)
+            await asyncio.to_thread(until, "the put is on its way", lambda: tap.writes)
+            # This gives the client's own thread the time to send the next put before the cancelled task has run.
+            asyncio.get_running_loop().call_soon(sleep, 0.1)
+            task.cancel()
+            await own.put(key, b"next")
+            assert (id := tap.writes[-1].write_id).settled_below == id.number
+            tap.deliver_held()
+            assert await own.get(key) == b"next"
 
     asyncio.run(main())
 

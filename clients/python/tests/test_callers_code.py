@@ -3,13 +3,14 @@
 import asyncio
 import gc
 import pickle
+import subprocess
 import sys
 from collections import UserDict
 from collections.abc import Iterator
 from types import FrameType
 
 import pytest
-from cluster import Cluster, rightlink
+from cluster import PATIENCE_S, Cluster, rightlink
 
 from rightlink import AsyncClient, Client, Invalid, Key, Selection
 
@@ -59,6 +60,44 @@ def test_no_python_code_runs_beneath_a_native_call(client: Client) -> None:
         sys.setprofile(None)
         gc.callbacks.remove(on_collection)
     assert update.records and beneath == [] and gc.isenabled()
+
+
+ENDS_DURING_A_COLLECTION = """
+import gc, sys, threading, time, rightlink
+
+class Lingering:
+    def __del__(self, sleep=time.sleep):
+        sleep(0.5)
+
+def watch(frame, event, function):
+    global is_beneath
+    if type(getattr(function, "__self__", None)).__module__ == "rightlink._native":
+        is_beneath = event == "c_call"
+
+def on_collection(*_):
+    if is_beneath and threading.get_ident() != main:
+        begun.append(True)
+        time.sleep(0.2)
+
+def work():
+    sys.setprofile(watch)
+    while True:
+        client.count_by_depot(rightlink.Selection(depots=[5]))
+
+client, main, begun, is_beneath = rightlink.Client(sys.argv[1]), threading.get_ident(), [], False
+sys.modules["lingering"] = Lingering()
+gc.callbacks.append(on_collection)
+gc.set_threshold(1)
+threading.Thread(target=work, daemon=True).start()
+for _ in range(200):
+    if not begun:
+        time.sleep(0.01)
+"""
+
+
+def test_a_program_ends_while_a_daemon_thread_collects_beneath_a_native_call(shared: Cluster) -> None:
+    """Bug 833."""
+    subprocess.run([sys.executable, "-c", ENDS_DURING_A_COLLECTION, shared.address], check=True, timeout=PATIENCE_S)
 
 
 def test_other_tasks_get_a_turn_for_each_page_of_an_export(shared: Cluster, client: Client) -> None:

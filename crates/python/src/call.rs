@@ -29,6 +29,8 @@ type Answer = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 pub struct Call {
     /// The lock is never taken. It only makes the class `Sync`.
     work: Mutex<Option<Own<Work>>>,
+    #[pyo3(get)]
+    writes: bool,
 }
 
 struct Work {
@@ -55,7 +57,7 @@ impl Call {
         running: Arc<Running>,
         write: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        Call::new(running, write)
+        Call { writes: true, ..Call::new(running, write) }
     }
 
     fn new<T: Output>(
@@ -68,7 +70,7 @@ impl Call {
             let output = work.await?;
             Ok(Box::new(|py: Python<'_>| output.into_py_any(py)) as Answer)
         };
-        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), running }))) }
+        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), running }))), writes: false }
     }
 
     fn work(&mut self) -> &mut Option<Own<Work>> {

@@ -3,17 +3,20 @@
 from __future__ import annotations
 
 import copy
+import atexit
 import os
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
 
+from ._exit import stop_collecting
 from ._native import Call, Core, after_fork_in_child, after_fork_in_parent, before_fork
 
 T = TypeVar("T")
 H = TypeVar("H", bound="Handle")
 
 os.register_at_fork(before=before_fork, after_in_parent=after_fork_in_parent, after_in_child=after_fork_in_child)
+atexit.register(stop_collecting)
 
 
 class Handle:

@@ -30,6 +30,17 @@ def blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     return call
 
 
+class WakingOfWrite(asyncio.Future[None]):
+    """Gives its write up as soon as it is cancelled. Its task hears of that later, when the next write may have been sent."""
+
+    call: Call[Any]
+
+    def cancel(self, msg: Any | None = None) -> bool:
+        if is_cancelled := super().cancel(msg):
+            self.call.cancel()
+        return is_cancelled
+
+
 class Waiter:
     """Finishes calls on the event loop in which it was made."""
 
@@ -45,16 +56,26 @@ class Waiter:
     async def finish(self, call: Call[T]) -> T:
         token = next(self._tokens)
         try:
+            if call.writes and self._waiting:
+                # A task that was cancelled after it was woken, or that has yet to pass that on to its own tasks, has the next turn.
+                await asyncio.sleep(0)
             while (ending := call.poll(self._bell, token)) is None:
                 if not self._waiting:
                     self._loop.add_reader(self._bell.fileno(), self._wake)
-                self._waiting[token] = woken = self._loop.create_future()
+                self._waiting[token] = woken = self._waking_of(call)
                 await woken
             return ending[0]
         finally:
             call.cancel()
             if self._waiting.pop(token, None) is not None and not self._waiting:
                 self._loop.remove_reader(self._bell.fileno())
+
+    def _waking_of(self, call: Call[T]) -> asyncio.Future[None]:
+        if not call.writes:
+            return self._loop.create_future()
+        woken = WakingOfWrite(loop=self._loop)
+        woken.call = call
+        return woken
 
     def _wake(self) -> None:
         for token in self._bell.take():
