@@ -1,6 +1,7 @@
 //! How a command ends: never while a change that it has sent could still overtake the next command's.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock, Mutex, Weak};
 
 use rightlink_client::{Client, Leases, under_way};
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGXCPU};
@@ -12,6 +13,8 @@ use crate::{killed, output};
 
 /// The thread that has locked this decides how the process ends.
 static ENDING: Mutex<()> = Mutex::new(());
+/// A signal's handler sets it, without waiting for any thread's turn.
+static HAS_BEGUN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 static LEASES: Mutex<Vec<Weak<Leases>>> = Mutex::new(Vec::new());
 
 /// Has the client's own snapshots released if a signal ends the process.
@@ -31,7 +34,11 @@ pub fn catch_signals() {
     let fatal = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU]
         .into_iter()
         .filter(|&signal| !is_ignored(signal));
-    let mut signals = Signals::new(fatal).expect("these signals can be caught");
+    let fatal = Vec::from_iter(fatal);
+    let mut signals = Signals::new(&fatal).expect("these signals can be caught");
+    for signal in fatal {
+        signal_hook::flag::register(signal, HAS_BEGUN.clone()).expect("these signals can be caught");
+    }
     std::thread::spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let _ending = ENDING.lock();
@@ -51,6 +58,15 @@ pub fn catch_signals() {
     });
 }
 
+/// Whether the command has given up its work, or has been sent a signal that it has yet to handle.
+pub fn has_begun() -> bool {
+    // The thread that is to handle a signal may be held up, as by a disk.
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let pending =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:")?.trim(), 16).ok());
+    pending.is_some_and(|signals| signals != 0) || HAS_BEGUN.load(Ordering::SeqCst)
+}
+
 /// Whether the process was started with this signal ignored, as by `nohup`, or by `&` in a script.
 #[expect(unsafe_code, reason = "a signal's action has no safe interface")]
 fn is_ignored(signal: libc::c_int) -> bool {
@@ -63,6 +79,7 @@ fn is_ignored(signal: libc::c_int) -> bool {
 
 /// Returns once the process may exit.
 pub fn prepare() {
+    HAS_BEGUN.store(true, Ordering::SeqCst);
     std::mem::forget(ENDING.lock());
     wait_out();
 }

@@ -1,8 +1,9 @@
 //! Waiting out the writes of a command that was killed, and so could not [do that itself](crate::ending).
 //!
-//! A command that writes keeps a *note*: a socket whose name says until when its writes may land. It answers whoever connects, and
-//! removes the note as it ends. So a note that gives no answer is a killed command's. A lock would not do, since a dying process
-//! keeps its locks until its memory is freed. The notes are kept with this user's marks, which a reboot clears.
+//! A command that writes keeps a *note*: a socket whose name says until when its writes may land. It answers whoever connects until
+//! it begins to end, and removes the note as it ends. So a note that gives no answer is a killed command's.
+//! A lock would not do, since a dying process keeps its locks until its memory is freed.
+//! The notes are kept with this user's marks, which a reboot clears.
 
 use std::fs;
 use std::io::{self, ErrorKind, Read, Write};
@@ -15,9 +16,9 @@ use rightlink_client::ClusterId;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::failure::{Exit, Result};
-use crate::output;
 use crate::runtime::block_on;
 use crate::target::Target;
+use crate::{ending, output};
 
 const EXTENSION: &str = ".note";
 /// A note reaches this much further than it must, so that a busy command seldom renames it.
@@ -95,6 +96,7 @@ impl Note {
         for dir in rightlink_disk::mark_dirs() {
             match dir.and_then(|dir| Note::create_in(&dir, cluster, until)) {
                 Ok(note) => return Ok(Some(note)),
+                Err(error) if rightlink_disk::shows_unfit_place(&error) => {}
                 Err(error) => failure = failure.or(Some(error)),
             }
         }
@@ -102,25 +104,35 @@ impl Note {
     }
 
     fn create_in(dir: &Path, cluster: Option<ClusterId>, until: Instant) -> io::Result<Note> {
-        let path = dir.join(name_of(cluster, until));
+        let path = dir.join(name_of(cluster, until, &format!("{:016x}{EXTENSION}", rand::random::<u64>())));
         let listener = UnixListener::bind(&path)?;
-        let answer =
-            move || listener.incoming().map_while(io::Result::ok).for_each(|mut it| _ = it.write(b"."));
-        std::thread::Builder::new().spawn(answer)?;
+        std::thread::Builder::new().spawn(move || answer_at(&listener))?;
         Ok(Note { path, until })
     }
 
     fn extend(&mut self, cluster: ClusterId, until: Instant) -> io::Result<()> {
-        let path = self.path.with_file_name(name_of(Some(cluster), until));
+        let tag = tag_of(&self.path).expect("each note has one");
+        let path = self.path.with_file_name(name_of(Some(cluster), until, tag));
         fs::rename(&self.path, &path).map(|()| *self = Note { path, until })
     }
 }
 
+/// Tells each caller that this command goes on. Once it is ending, they are kept waiting until it has ended.
+fn answer_at(listener: &UnixListener) {
+    let mut waiting = Vec::new();
+    for mut caller in listener.incoming().map_while(io::Result::ok) {
+        match ending::has_begun() {
+            true => waiting.push(caller),
+            false => _ = caller.write(b"."),
+        }
+    }
+}
+
 /// The name has all that the note says, so a folder with no room for data still takes it. Its time is the monotonic clock's.
-fn name_of(cluster: Option<ClusterId>, until: Instant) -> String {
+fn name_of(cluster: Option<ClusterId>, until: Instant, tag: &str) -> String {
     let millis = (until.saturating_duration_since(Instant::now()) + uptime()).as_millis();
     let cluster = cluster.map(|cluster| cluster.to_string()).unwrap_or_default();
-    format!("{cluster}-{millis}-{:016x}{EXTENSION}", rand::random::<u64>())
+    format!("{cluster}-{millis}-{tag}")
 }
 
 /// Returns the cluster and the time of a note whose writes may still land. One that has long lapsed is removed.
@@ -142,12 +154,9 @@ fn wait_out(cluster: impl FnOnce() -> Option<ClusterId>) {
     }
     // If no machine says which cluster this is, it may be any.
     let ours = cluster();
-    let killed = notes.iter().filter(|((theirs, until), path)| {
-        ours.is_none_or(|ours| ours == *theirs) && is_of_killed_command(path, *until)
-    });
-    if let Some(left) =
-        killed.map(|&((_, until), _)| until).max().and_then(|until| until.checked_sub(uptime()))
-    {
+    let relevant = notes.into_iter().filter(|((theirs, _), _)| ours.is_none_or(|ours| ours == *theirs));
+    let until = relevant.filter_map(|(_, path)| time_if_killed(path)).max();
+    if let Some(left) = until.and_then(|until| until.checked_sub(uptime())) {
         let seconds = left.as_millis().div_ceil(1000);
         output::note(format!(
             "Waiting {seconds} s, until the writes of a command that was killed can no longer land."
@@ -156,14 +165,29 @@ fn wait_out(cluster: impl FnOnce() -> Option<ClusterId>) {
     }
 }
 
-/// Waits until the note's command answers or is gone. One that is stopped does neither, and is waited for `until` its writes lapse.
-fn is_of_killed_command(path: &Path, until: Duration) -> bool {
-    let answer = UnixStream::connect(path).and_then(|mut stream| {
-        stream.set_read_timeout(Some(until.checked_sub(uptime()).ok_or(ErrorKind::TimedOut)?))?;
-        stream.read_exact(&mut [0])
-    });
-    // Only a command that was running can have renamed or removed it.
-    answer.is_err() && path.exists()
+/// Returns the note's time, unless its command answers or withdraws it. One that is stopped or ending does neither at once, and is
+/// waited for until its writes lapse.
+fn time_if_killed(mut path: PathBuf) -> Option<Duration> {
+    loop {
+        let until = read_name(&path).map(|(_, until)| until);
+        let answer = UnixStream::connect(&path).and_then(|mut stream| {
+            let left = until.and_then(|until| until.checked_sub(uptime()));
+            stream.set_read_timeout(Some(left.ok_or(ErrorKind::TimedOut)?))?;
+            stream.read_exact(&mut [0])
+        });
+        answer.err()?;
+        if path.exists() {
+            return until;
+        }
+        // A write that left just before its command was stopped may have renamed it.
+        let mut files = fs::read_dir(path.parent()?).ok()?.flatten().map(|file| file.path());
+        path = files.find(|other| tag_of(other) == tag_of(&path))?;
+    }
+}
+
+/// Returns the end of a note's name, which never changes.
+fn tag_of(path: &Path) -> Option<&str> {
+    Some(path.to_str()?.rsplit_once('-')?.1)
 }
 
 /// Returns the id that was given, or else that of the trial at the address.
@@ -189,19 +213,23 @@ mod tests {
         note.extend(ClusterId(7), Instant::now() + HOUR).unwrap();
         let (cluster, until) = read_name(&note.path).unwrap();
         assert_eq!((cluster, fs::metadata(&note.path).unwrap().len()), (ClusterId(7), 0));
-        assert!(until > uptime() + HOUR / 2 && !is_of_killed_command(&note.path, until));
+        assert!(until > uptime() + HOUR / 2 && time_if_killed(note.path).is_none());
     }
 
     /// Bug 771. A dying process has its files open, and runs none of its code.
     #[test]
     fn a_note_that_gives_no_answer_is_waited_for_unless_it_has_been_withdrawn() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("note");
-        let dying = UnixListener::bind(&path).unwrap();
-        assert!(is_of_killed_command(&path, uptime() + Duration::from_millis(20)));
+        let named = |span| dir.path().join(name_of(Some(ClusterId(7)), Instant::now() + span, "tag.note"));
+        let (began, soon, late) = (uptime(), named(Duration::from_millis(20)), named(HOUR));
+        let dying = UnixListener::bind(&soon).unwrap();
+        time_if_killed(soon.clone());
+        assert!(uptime() > began + Duration::from_millis(18));
         drop(dying);
-        assert!(is_of_killed_command(&path, uptime() + Duration::from_secs(1)));
-        fs::remove_file(&path).unwrap();
-        assert!(!is_of_killed_command(&path, uptime() + HOUR));
+        fs::rename(&soon, &late).unwrap();
+        assert!(time_if_killed(late.clone()) > Some(began + HOUR / 2));
+        assert!(time_if_killed(soon) > Some(began + HOUR / 2), "a renamed note is found");
+        fs::remove_file(&late).unwrap();
+        assert_eq!(time_if_killed(late), None);
     }
 }

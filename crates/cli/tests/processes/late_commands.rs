@@ -184,6 +184,22 @@ fn a_command_waits_out_the_writes_of_one_that_was_killed_before_it() {
     }
 }
 
+/// Bug 827. Nobody waits for the first command to end.
+#[test]
+fn a_command_waits_for_one_that_is_still_waiting_out_an_interrupted_write() {
+    let cluster = Cluster::up(1, "");
+    let machine = cluster.local.address(0);
+    let (relay, delayed) = start_delaying(&machine);
+    let words = format!("put k given-up --timeout 5s --cluster {relay}");
+    let mut command = spawn_with("--default-signal", &cluster.command(&words));
+    let late = delayed.recv_timeout(PATIENCE);
+    kill_process(Pid::from_child(&command), Signal::TERM).unwrap();
+    cluster.run("put k confirmed").succeeds();
+    RawConnection::open(&machine).deliver(&late.unwrap());
+    command.wait().unwrap();
+    assert_eq!(cluster.run("get k").succeeds().trim(), "confirmed");
+}
+
 /// Bug 770.
 #[test]
 fn atomic_and_rewind_wait_out_a_killed_command_and_are_waited_out() {
