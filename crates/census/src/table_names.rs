@@ -46,11 +46,11 @@ impl TableNames {
 
     /// Returns `from` and `to`, and also `table` if the keys begin in another than the default one. They then end with it at the latest.
     pub fn to_json(&self, keys: &Fences) -> Value {
-        let bounds = |keys: &Fences, show: fn(&[u8]) -> String| json!({ "from": show(&keys.low), "to": keys.high.key().map(|high| show(high)) });
+        let of_scans = |keys: &Fences| json!({ "from": ScanKey::show(&keys.low), "to": keys.high.key().map(|high| ScanKey::show(high)) });
         let Some((id, own)) = TableId::of(&keys.low).and_then(|id| Some((id, id.own_part(keys)?))) else {
-            return bounds(keys, ScanKey::show);
+            return of_scans(keys);
         };
-        let mut range = bounds(&own, if id.kind().is_timed { ScanKey::show } else { ScanKey::show_bytes });
+        let mut range = if id.kind().is_timed { of_scans(&own) } else { bytes_to_json(&own) };
         range["table"] = self.name(id).into();
         range
     }
@@ -59,6 +59,17 @@ impl TableNames {
     fn name(&self, id: TableId) -> String {
         self.0.get(&id).cloned().unwrap_or_else(|| format!("#{}", id.number()))
     }
+}
+
+/// Returns a range in a table of bytes. As in all JSON its bounds are plain text, which may not be exact, and hexadecimal.
+pub fn bytes_to_json(keys: &Fences) -> Value {
+    let (from, to) = (&keys.low[..], keys.high.key().map(|to| &to[..]));
+    json!({
+        "from": String::from_utf8_lossy(from),
+        "to": to.map(String::from_utf8_lossy),
+        "from_hex": hex::encode(from),
+        "to_hex": to.map(hex::encode),
+    })
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use rightlink_bench::{Args, BenchError};
 use rightlink_client::{Client, ScanKey, Selection};
 
 use crate::failure::{Exit, Result};
+use crate::notation::KeyForm;
 use crate::output::{self, count};
 use crate::runtime::block_on;
 use crate::target::Target;
@@ -25,7 +26,8 @@ pub fn run(target: &Target, mut args: Args) -> Result {
         args.table = target.table().cloned();
     }
     if args.large.merge.is_empty() && !args.beside_real_records {
-        block_on(async { refuse_real_records(&target.client().await?, args.depots).await })?;
+        let depots = Some(args.depots).filter(|_| KeyForm::of(target.table()) != KeyForm::Bytes);
+        block_on(async { refuse_real_records(&target.client().await?, depots).await })?;
     }
     let report =
         rightlink_bench::run(&cluster, binding, target.timeout, tls.as_ref(), args).map_err(|error| {
@@ -56,18 +58,27 @@ pub fn run(target: &Target, mut args: Args) -> Result {
     }
 }
 
-/// Fails if one of the depots from 1 to `depots` is in real use, since invented scans would stay among its own.
+/// Fails if one of the depots from 1 to `depots` is in real use, since invented scans would stay among its own. A table of bytes
+/// has no depots, so all of it is in use.
 ///
 /// It reads every record. Real ones may lie anywhere among those of an earlier run, so no sample would do.
-async fn refuse_real_records(client: &Client, depots: u32) -> Result {
-    let keys = Selection::between(&ScanKey::bound(1, None), Some(&ScanKey::bound(depots + 1, None)));
+async fn refuse_real_records(client: &Client, depots: Option<u32>) -> Result {
+    let keys = match depots {
+        Some(last) => Selection::between(&ScanKey::bound(1, None), Some(&ScanKey::bound(last + 1, None))),
+        None => Selection::between(&[], None),
+    };
     let (mut pages, mut read) = (client.export(keys), 0);
     while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
         if let Some((key, _)) = rows.iter().find(|(key, _)| !is_invented(key)) {
+            let found = match depots {
+                Some(last) => {
+                    format!("depots 1 to {last} have real records, such as {}", ScanKey::show_key(key))
+                }
+                None => format!("the table has real records, such as {}", ScanKey::show_bytes(key)),
+            };
             return Err(Exit::BadInput.because(format!(
-                "depots 1 to {depots} have real records, such as {}, and the benchmark would leave invented scans among \
-                 them. Nothing was written. Use another cluster or a --table of its own, or add --beside-real-records.",
-                ScanKey::show_key(key)
+                "{found}, and the benchmark would leave invented scans among them. Nothing was written. Use another cluster \
+                 or a --table of its own, or add --beside-real-records."
             )));
         }
         if (read..read + rows.len()).contains(&MANY_RECORDS) {

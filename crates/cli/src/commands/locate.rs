@@ -5,7 +5,7 @@ use rightlink_client::Location;
 use rightlink_tree::Fact;
 
 use crate::failure::Result;
-use crate::notation::{InTable, Notation};
+use crate::notation::{InTable, KeyForm, Notation};
 use crate::output::{self, list};
 use crate::target::Target;
 
@@ -27,7 +27,16 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let key = notation.bound(&args.key)?;
     let location = target.client().await?.locate(key).await?;
     if args.json {
-        output::line(to_json(&location, |bound| Notation { hex: false, ..notation }.show_bound(bound)))
+        let plain = Notation { hex: false, ..notation };
+        let mut json = to_json(&location, |bound| plain.in_json(bound, Notation::show_bound));
+        if notation.form == KeyForm::Bytes {
+            for (index, Fact { fences, .. }) in location.path.iter().enumerate() {
+                json["path"][index]["low_hex"] =
+                    (!fences.low.is_empty()).then(|| hex::encode(&fences.low[..])).into();
+                json["path"][index]["high_hex"] = fences.high.key().map(|high| hex::encode(&high[..])).into();
+            }
+        }
+        output::line(json)
     } else {
         output::line(to_text(&location, notation))
     }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
-use rightlink_census::table_names::TableNames;
+use rightlink_census::table_names::{TableNames, bytes_to_json};
 use rightlink_client::{Error, FailureKind, Fences, OpenSnapshot, SnapshotId};
 use rightlink_wire::{DEFAULT_TABLE, RESERVED_START};
 use serde_json::{Value, json};
 
 use crate::failure::{Exit, Result};
-use crate::notation::{InTable, Notation};
+use crate::notation::{InTable, KeyForm, Notation};
 use crate::output::{self, count, note};
 use crate::target::{Target, duration};
 use crate::time_unit::TimeUnit;
@@ -99,7 +99,12 @@ async fn open(target: &Target, keep: Duration, keys: Keys, json: bool) -> Result
     let (keys, notation) = keys.enter(target).await?;
     let client = target.client().await?;
     let opened = client.open_snapshot(&keys, keep).await.inspect_err(|_| client.leases().end_all())?;
-    let range = |keys: &Fences| json!({"from": notation.show_bound(&keys.low), "to": keys.high.key().map(|high| notation.show_bound(high))});
+    let range = |keys: &Fences| match notation.form {
+        KeyForm::Bytes if !notation.hex => bytes_to_json(keys),
+        _ => {
+            json!({"from": notation.show_bound(&keys.low), "to": keys.high.key().map(|high| notation.show_bound(high))})
+        }
+    };
     if let Err(failure) =
         output::line(if json { as_json(&opened, range) } else { opened.snapshot.id.to_string() })
     {

@@ -322,6 +322,18 @@ fn bench_writes_beside_real_records_only_if_it_is_told_to() {
     assert_eq!(cluster.run("count").succeeds(), "9002\n");
 }
 
+/// Bug 829.
+#[test]
+fn bench_takes_any_record_of_a_table_of_bytes_for_a_real_one() {
+    let cluster = Cluster::up(1, "");
+    let bench = || cluster.run("bench --table t --preload 10 --duration 0s");
+    cluster.run("table create t --key bytes").succeeds();
+    bench().succeeds();
+    bench().succeeds();
+    cluster.run("put customer real --table t").succeeds();
+    bench().fails(2, "has real records, such as customer");
+}
+
 /// Bug 785.
 #[test]
 fn bench_finds_one_real_record_amid_its_own() {

@@ -36,6 +36,19 @@ fn a_key_of_bytes_has_one_form_in_all_json() {
     feed("atomic", r#"{"delete": "-/d", "key_hex": "2d2f65"}"#).fails(2, "disagrees");
 }
 
+/// Bug 830.
+#[test]
+fn a_bound_of_bytes_has_that_form_too() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("table create t --key bytes").succeeds();
+    let range = json!({"from": "-a", "to": "\u{fffd}", "from_hex": "2d61", "to_hex": "ff"});
+    let opened = cluster.run(r"snapshot --table t --from \x2da --to \xff --json").json();
+    assert_eq!(opened["keys"], range);
+    let mut listed = cluster.run("snapshot list --json").json()["keys"].take();
+    listed.as_object_mut().unwrap().remove("table");
+    assert_eq!(listed, range);
+}
+
 #[test]
 fn an_export_of_a_table_goes_into_the_default_one_only_if_that_is_named() {
     let cluster = Cluster::up(1, "");
