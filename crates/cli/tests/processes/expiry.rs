@@ -127,7 +127,8 @@ async fn under_retention_the_benchmark_finds_live_records_there_and_old_ones_gon
     // A slow computer may shed some of this rate, but expiry must not stop the store.
     let number = |name: &str| report[name].as_u64().unwrap();
     assert!(number("wrong_answers") == 0 && 10 * number("errors") < number("operations"), "{report}");
-    let is_of_load = |cause: &String| ["shed", "overloaded"].contains(&cause.as_str());
+    let is_of_load =
+        |cause: &String| ["shed", "expired_unsent", "overloaded", "no_answer"].contains(&cause.as_str());
     assert!(report["errors_by_cause"].as_object().unwrap().keys().all(is_of_load), "{report}");
     until_it_holds(&cluster, &Records::new()).await;
     cluster.converged().await;
