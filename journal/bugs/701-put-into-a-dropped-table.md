@@ -20,7 +20,7 @@ That needs format 11. In format 10, `table drop` exits with 4 if the machines th
 
 ## Cost
 
-While a range is down, a drop does not end and its name cannot be used. A drop takes one more entry in each group and in the roster's. A scan of a dropped table is refused only by the machine that takes it, since a leader cannot tell it from a backup's.
+While a range is down, a drop does not end and its name cannot be used. A drop takes one more entry in each group and in the roster's. Scans were at first left out of that gate (bug [835](835-dropped-table-is-found-empty.md)).
 
 ## Test
 

@@ -73,6 +73,9 @@ pub struct Seen {
     /// has left out. A group of this date or a later one refuses the write. Zero says that none was left out.
     #[serde(skip)]
     pub checked_before: u32,
+    /// The machine that took this read has found its table to exist. A group that knows better refuses it. No client can set this.
+    #[serde(skip)]
+    pub needs_table: bool,
     /// Most requests have none, and are moved from queue to queue, so this is one word.
     receipts: Option<Arc<Vec<Receipt>>>,
 }
@@ -85,7 +88,12 @@ impl Seen {
 
     #[inline]
     pub fn new(recovery: u16, receipts: Vec<Receipt>) -> Seen {
-        Seen { recovery, checked_before: 0, receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)) }
+        Seen {
+            recovery,
+            checked_before: 0,
+            needs_table: false,
+            receipts: (!receipts.is_empty()).then(|| Arc::new(receipts)),
+        }
     }
 
     #[inline]

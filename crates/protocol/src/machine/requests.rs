@@ -4,7 +4,7 @@ use std::mem::{replace, take};
 
 use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{
-    Declaration, Failure, FailureKind, Op, Outcome, Request, Response, Route, Seen, Server,
+    Declaration, Failure, FailureKind, Op, Outcome, Request, Response, Route, Scope, Seen, Server,
 };
 
 use super::Machine;
@@ -123,6 +123,8 @@ impl Machine {
         if cluster.is_some_and(|id| id != self.env.roster.cluster.0) {
             *seen = Seen::default();
         }
+
+        seen.needs_table = matches!(scope, Scope::Table(_)) && !matches!(op, Op::Write { .. });
 
         let (is_shared_read, needs_search) = match op.declaration().server {
             Server::Replica => (any_replica, false),

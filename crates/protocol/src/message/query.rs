@@ -161,6 +161,8 @@ pub enum Ask {
     /// The same as `Presenting`, with [`Seen::checked_before`]. It needs format 10.
     PresentingSome(Box<(Op, Seen)>, u32),
     Pin(Box<PinAsk>),
+    /// The same as `Presenting`, with [`Seen::needs_table`]. It needs format 11.
+    PresentingTable(Box<(Op, Seen)>),
 }
 
 /// A [`Point`] that owns its key.
@@ -252,6 +254,9 @@ impl Ask {
             Ask::Op(op) if seen.checked_before != 0 && format >= Format::V10 => {
                 Ask::PresentingSome(Box::new((op, seen.clone())), seen.checked_before)
             }
+            Ask::Op(op) if seen.needs_table && format >= Format::V11 => {
+                Ask::PresentingTable(Box::new((op, seen.clone())))
+            }
             Ask::Op(op) if !seen.is_empty() => Ask::Presenting(Box::new((op, seen.clone()))),
             ask => ask,
         }
@@ -265,6 +270,10 @@ impl Ask {
                 packed.1.checked_before = checked_before;
                 (Ask::Op(packed.0), packed.1)
             }
+            Ask::PresentingTable(mut packed) => {
+                packed.1.needs_table = true;
+                (Ask::Op(packed.0), packed.1)
+            }
             Ask::CheckReceipt(receipt) => (self, Seen::new(0, vec![receipt])),
             ask => (ask, Seen::default()),
         }
@@ -275,7 +284,9 @@ impl Ask {
     fn op(&self) -> Option<&Op> {
         match self {
             Ask::Op(op) => Some(op),
-            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) => Some(&packed.0),
+            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) | Ask::PresentingTable(packed) => {
+                Some(&packed.0)
+            }
             _ => None,
         }
     }
@@ -313,7 +324,7 @@ impl Ask {
     pub fn place(&self) -> Option<(Level, Point<'_>)> {
         match self {
             Ask::Op(op) => Some((Level::LEAF, op.point()?)),
-            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) => {
+            Ask::Presenting(packed) | Ask::PresentingSome(packed, _) | Ask::PresentingTable(packed) => {
                 Some((Level::LEAF, packed.0.point()?))
             }
             Ask::Descend(level, aim) => Some((*level, aim.point())),
@@ -362,6 +373,7 @@ impl Ask {
                 Ask::Op(_)
                     | Ask::Presenting(_)
                     | Ask::PresentingSome(..)
+                    | Ask::PresentingTable(_)
                     | Ask::Descend(..)
                     | Ask::CheckReceipt(_)
             ) || self.listing().is_some())

@@ -104,6 +104,26 @@ fn a_leader_refuses_to_read_a_dropped_table_at_a_snapshot() {
     }
 }
 
+/// Bug 835.
+#[test]
+fn a_machine_that_has_not_heard_of_a_drop_does_not_find_the_table_empty() {
+    let mut trio = Trio::new();
+    let [leader, stale, _] = trio.roles();
+    let old = create(&mut trio, leader, "loads");
+    assert_eq!(trio.call(leader, put(old.key(b"a"))), Outcome::Written);
+    trio.hold(move |packet| is_news_for(stale, packet));
+    set(&mut trio, leader, Setting::Table("loads".into(), TableChange::Drop(old)));
+    trio.run_ms(2000);
+    assert_eq!(id_at(&trio, stale, "loads"), Some(old));
+    let scan = Op::Scan(rightlink_wire::Scan::of(&old.keys()));
+    for any_replica in [false, true] {
+        for op in [scan.clone(), Op::Get { key: old.key(b"a").into() }] {
+            let outcome = trio.call_for_table("loads", any_replica, stale, op);
+            assert_eq!(failure_of(outcome), (FailureKind::Invalid, Reason::NoSuchTable));
+        }
+    }
+}
+
 /// Bug 702.
 #[test]
 fn a_machine_confirms_a_change_of_the_tables_only_once_a_restart_would_find_it() {

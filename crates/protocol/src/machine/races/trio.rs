@@ -411,6 +411,16 @@ impl Trio {
         RequestId(self.serial)
     }
 
+    /// Makes a request for the table of this name, which a follower may serve if `any_replica` says so.
+    pub fn call_for_table(&mut self, name: &str, any_replica: bool, to: MachineId, op: Op) -> Outcome {
+        self.serial += 1;
+        let scope = rightlink_wire::Scope::Table(name.to_owned().into());
+        let request = Request { group: Some(GROUP), any_replica, scope, ..Request::new(self.serial, op) };
+        let host = self.host(to);
+        host.machine.handle_request(host.now, ClientId(1), request);
+        self.wait(RequestId(self.serial))
+    }
+
     fn send_request(
         &mut self,
         client: ClientId,

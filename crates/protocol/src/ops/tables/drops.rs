@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
+use rightlink_wire::{Op, TableId};
+
 use crate::env::Env;
+use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command, Probe, Proposals};
 use crate::roster::{Change, DroppedTables, is_roster_group};
 use crate::state::{GroupMeta, GroupState};
@@ -18,6 +21,18 @@ pub fn apply(dropped: DroppedTables, ledger: &mut GroupMeta) -> Applied {
         ledger.ext.dropped_tables = dropped;
     }
     Applied::Nothing
+}
+
+/// Whether the query is for a table that the log has dropped. A range that names no table passes, since a backup walks over what is left.
+#[inline]
+pub fn forbid(query: &Query, ledger: &GroupMeta) -> bool {
+    let key = match &query.ask {
+        Ask::Op(Op::Write { write, .. }) => Some(&write.key()[..]),
+        Ask::Op(Op::Get { key } | Op::Lookup { key }) => Some(&key[..]),
+        Ask::Op(op) if query.seen.needs_table => op.declaration().keys.first(),
+        _ => None,
+    };
+    key.and_then(TableId::of).is_some_and(|id| ledger.ext.dropped_tables.contains(id))
 }
 
 /// The leader's half.

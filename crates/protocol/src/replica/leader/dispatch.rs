@@ -43,7 +43,9 @@ impl Leader {
                 self.park(query, env)
             }
             Ask::Op(_) | Ask::CheckReceipt(_) => self.rounds.push(query),
-            Ask::Presenting(_) | Ask::PresentingSome(..) => unreachable!("it was unpacked when it arrived"),
+            Ask::Presenting(_) | Ask::PresentingSome(..) | Ask::PresentingTable(_) => {
+                unreachable!("it was unpacked when it arrived")
+            }
             Ask::Descend(level, point) => {
                 let answer = serve::descend(*level, point.point(), &core.state);
                 env.answer(query, answer);

@@ -4,7 +4,7 @@
 //! gate stops, so it may be refused.
 
 use rightlink_tree::{GroupId, Level, Point};
-use rightlink_wire::{Access, FailureKind, Keys, Op, RESERVED_START, Reason, TableId, Write, is_reserved};
+use rightlink_wire::{Access, FailureKind, Keys, RESERVED_START, Reason, Write, is_reserved};
 
 use super::Leader;
 use crate::base::planted::planted;
@@ -255,17 +255,10 @@ fn currency(query: &Query, core: &mut Core, env: &mut Network) -> Passage {
     }
 }
 
-/// Is a write or a lookup for a table that the log has not dropped? The roster of this machine, and of the one that took the request,
-/// may be older. Ranges pass, since a backup walks over what is left of such a table.
+/// Is it for a table that the log has not dropped? The roster of this machine, and of the one that took the request, may be older.
 #[inline]
 fn logged_drops(query: &Query, core: &Core) -> Passage {
-    let key = match &query.ask {
-        Ask::Op(Op::Write { write, .. }) => write.key(),
-        Ask::Op(Op::Get { key } | Op::Lookup { key }) => key,
-        _ => return Ok(()),
-    };
-    let is_dropped = TableId::of(key).is_some_and(|id| core.state.ledger.ext.dropped_tables.contains(id));
-    match is_dropped {
+    match tables::drops::forbid(query, &core.state.ledger) {
         true => Err(Stop::Answer(Answer::Done { outcome: tables::dropped(), found: None })),
         false => Ok(()),
     }

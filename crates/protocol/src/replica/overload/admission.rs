@@ -171,6 +171,7 @@ impl Admission {
             | Ask::EmptyLeaving(..)
             | Ask::Presenting(_)
             | Ask::PresentingSome(..)
+            | Ask::PresentingTable(_)
             | Ask::RaiseRevisions(..) => proposals.is_backlog(),
         };
         is_overloaded.then(|| {

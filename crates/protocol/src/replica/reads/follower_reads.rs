@@ -17,6 +17,7 @@ use crate::env::{Env, Network};
 use crate::message::query::{Answer, Query};
 use crate::message::replica::{ReplicaMessage, Round};
 use crate::ops::records::read::Miss;
+use crate::ops::tables::drops;
 use crate::persist::Unread;
 use crate::replica::identity::foreign_receipts::Verdict;
 use crate::replica::overload::read_backlog::ReadBacklog;
@@ -208,12 +209,12 @@ impl Proxy {
     }
 
     /// Rule 1: the fences are checked only now. A read whose leaf has left, or is damaged, becomes a search. So does one
-    /// whose client has seen more than this replica, which the leader then judges.
+    /// whose client has seen more than this replica, or whose table has been dropped, which the leader then judges.
     fn read_now(&mut self, query: Query, core: &mut Core, env: &mut Env) {
         let is_behind = core.lacks_receipt(&query.seen)
             || core.has_missed_recovery(&query.seen, env)
             || core.judge_foreign_receipts(&query.seen, env) != Verdict::Serve;
-        if is_behind && !planted!(FollowerIgnoresReceipt) {
+        if (is_behind && !planted!(FollowerIgnoresReceipt)) || drops::forbid(&query, &core.state.ledger) {
             return env.answer(query, Answer::NotHere);
         }
         match serve::read(&query, false, &mut core.state, env) {
