@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** Such a cluster's clock leaps when its first machine is upgraded. As after any recovery, that ends the open snapshots and stops expiry until the retention is set again.
 
-**Test.** `revisions::the_clock_leaps_after_a_fork_that_loses_no_keys` in the simulator.
+**Test.** `revisions::the_clock_leaps_after_a_fork_that_loses_no_keys` in the simulator. The leap hid the planted bug `KeepWriteIdsAfterLoss` from its script, since the first write with a new stamp shuts out older ones too. `rule11-retry-is-the-first-write-after-the-loss` has no such write.

@@ -141,7 +141,7 @@ mod hunt {
             Bug::ElectorForgetsPledge => "quorum-old-disks-do-not-count",
             Bug::OldAnswersCount => "quorum-old-answers-do-not-count",
             Bug::OneVoterClears => "quorum-one-running-member-is-no-proof",
-            Bug::KeepWriteIdsAfterLoss => "rule11-retry-from-before-the-loss",
+            Bug::KeepWriteIdsAfterLoss => "rule11-retry-is-the-first-write-after-the-loss",
             Bug::ColdWriteKeepsNothing
             | Bug::SplitLosesHistory
             | Bug::CheckpointLosesHistory
