@@ -222,6 +222,23 @@ fn a_keep_a_release_and_a_list_name_the_keys_of_a_group_that_is_away() -> Result
     Ok(())
 }
 
+/// Bug 837.
+#[test]
+fn a_snapshot_of_a_group_that_is_away_is_not_called_closed_through_other_keys() -> Result {
+    let mut stage = Stage::new(1)?;
+    let (whole, far) = (stage.open(&Fences::all(), HOUR, 0)?.id, stage.open(&only(KEYS - 1), HOUR, 0)?.id);
+    stage.crash_far_group()?;
+    for wish in [SnapshotWish::Keep(far, HOUR), release(far), release(whole), release(whole)] {
+        let (kind, _) = refusal(stage.ask(Snapshots::of(&only(0), wish))?);
+        assert_eq!(kind, FailureKind::Unavailable, "{wish:?}");
+    }
+    stage.restart_far_group()?;
+    for (id, open) in [(whole, 1), (far, 1), (far, 0)] {
+        assert_eq!(stage.count(Snapshots::of(&only(0), release(id)))?, open);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_keep_reaches_keys_that_are_moving() -> Result {
     let mut stage = Stage::new(1)?;

@@ -106,6 +106,11 @@ impl Keeping {
                     self.reach = Reach::All;
                     Sequel::GoOn(Round::new(self.step.clone(), &Fences::all(), &[]), Duration::ZERO)
                 }
+                // The caller may have no right to know which keys those are.
+                (Reach::All, Some(_)) => Sequel::Reply(Outcome::failed(
+                    FailureKind::Unavailable,
+                    "the snapshot may still be open for other keys, whose group is down",
+                )),
                 _ => none,
             };
         };
