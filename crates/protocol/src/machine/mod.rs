@@ -470,6 +470,7 @@ impl Machine {
     /// Notes how much of its disk the machine uses, and how much more it could.
     pub fn note_space(&mut self, space: Option<crate::storage::DiskSpace>) {
         self.env.health.space = space;
+        self.env.storage.log.room.note_headroom(space.map(|space| space.headroom));
     }
 
     /// What the disk has found of its own files. It is only reported.

@@ -21,6 +21,9 @@ const CHECKPOINT_BYTES: u64 = LOG_RESERVE_BYTES / 8;
 /// A full disk rewrites so much between two checkpoints. Twice as much fits into the smallest ballast.
 const REWRITE_BYTES: u64 = STORE_RESERVE_BYTES / 2;
 
+/// Any other rewrites this part of what it can still take. The old pages of several checkpoints may be waiting to be freed.
+const HEADROOM_PER_REWRITE: u64 = 4;
+
 /// Why some entries are to be logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -52,7 +55,11 @@ pub struct LogRoom {
     /// The room that the batches and the rewritten leaves since the last checkpoint take.
     spent_bytes: u64,
     /// How much of that was rewritten while the disk was full.
+    rewritten_when_full_bytes: u64,
+    /// How much of it was rewritten in all.
     rewritten_bytes: u64,
+    /// What the disk can take before it counts as full, if that is known. It also falls as other shards write.
+    headroom_bytes: Option<u64>,
 }
 
 impl LogRoom {
@@ -84,9 +91,20 @@ impl LogRoom {
         self.store_bytes().is_none_or(|room| self.claimed_bytes + bytes as u64 + STORE_RESERVE_BYTES <= room)
     }
 
+    pub fn note_headroom(&mut self, bytes: Option<u64>) {
+        self.headroom_bytes = bytes;
+    }
+
+    /// Returns how much may be rewritten between two checkpoints. A disk that is full for only a moment refuses puts and drops the
+    /// history of every snapshot, so work that can wait must not bring that about.
+    pub fn rewrite_allowance(&self) -> u64 {
+        self.headroom_bytes.map_or(u64::MAX, |bytes| (bytes / HEADROOM_PER_REWRITE).max(REWRITE_BYTES))
+    }
+
     /// Whether a checkpoint should be taken now, to give the log its room back or to free the old pages of rewritten leaves.
     pub fn wants_checkpoint(&self) -> bool {
-        self.rewritten_bytes >= REWRITE_BYTES
+        self.rewritten_when_full_bytes >= REWRITE_BYTES
+            || self.rewritten_bytes >= self.rewrite_allowance()
             || (self.bytes.is_some() && self.spent_bytes >= if self.is_low() { 1 } else { CHECKPOINT_BYTES })
     }
 
@@ -103,12 +121,13 @@ impl LogRoom {
     }
 
     pub fn note_rewrite(&mut self, page_bytes: usize, is_disk_full: bool) {
-        self.rewritten_bytes += if is_disk_full { page_bytes as u64 } else { 0 };
+        self.rewritten_when_full_bytes += if is_disk_full { page_bytes as u64 } else { 0 };
+        self.rewritten_bytes += page_bytes as u64;
         self.spent_bytes += page_bytes as u64;
     }
 
     pub fn handle_checkpoint_taken(&mut self) {
-        (self.spent_bytes, self.rewritten_bytes) = (0, 0);
+        (self.spent_bytes, self.rewritten_when_full_bytes, self.rewritten_bytes) = (0, 0, 0);
     }
 
     /// Sets room aside in the open batch for entries of this size, or returns false if they may not be logged.
@@ -151,6 +170,22 @@ mod tests {
         assert!(room.may_rewrite());
         room.note_rewrite(1 << 20, true);
         assert!(!room.may_rewrite() && room.wants_checkpoint());
+        room.handle_checkpoint_taken();
+        assert!(room.may_rewrite());
+    }
+
+    /// Bug 836.
+    #[test]
+    fn rewrites_wait_for_a_checkpoint_long_before_they_fill_the_disk() {
+        let (mut room, mut headroom) = (LogRoom::default(), 16 << 20);
+        room.note_headroom(Some(headroom));
+        while room.may_rewrite() {
+            room.note_rewrite(1 << 20, false);
+            headroom -= 1 << 20;
+            room.note_headroom(Some(headroom));
+            assert!(headroom > 8 << 20);
+        }
+        assert!(room.wants_checkpoint());
         room.handle_checkpoint_taken();
         assert!(room.may_rewrite());
     }

@@ -22,6 +22,8 @@ use crate::state::{Leaf, Node, NodeKey, Nodes, PendingLayout};
 const TIDIES_AT_ONCE: usize = 32;
 /// Laying out a segment counts as so many.
 const TIDIES_A_SEGMENT: usize = 16;
+/// About so many may be waiting for the store at full pace.
+const SEGMENTS_UNDER_WAY: usize = 8;
 /// A replica *lags* with so many in its queue. That is more than a leader's own pending segments come to.
 const LAGGING_UNTIDY: usize = 64;
 /// It says so only for this long after it has finished a layout, so one whose disk has stopped holds nobody up.
@@ -149,12 +151,13 @@ impl LeafCompactor {
     }
 }
 
-/// A full disk lays out one segment at a time, since that frees no page before it is stored.
+/// A disk that is full, or nearly so, lays out one segment at a time, since that frees no page before it is stored.
 fn has_room(env: &Env) -> bool {
     let (pages, room) = (&env.storage.pages, &env.storage.log.room);
-    !pages.is_store_busy()
-        && room.may_rewrite()
-        && ((!env.health.disk_full && room.store_bytes().is_none()) || !pages.has_unstored_segment())
+    let is_short = env.health.disk_full
+        || room.store_bytes().is_some()
+        || room.rewrite_allowance() < (SEGMENTS_UNDER_WAY * env.limits.segment_bytes) as u64;
+    !pages.is_store_busy() && room.may_rewrite() && !(is_short && pages.has_unstored_segment())
 }
 
 /// Returns the size of a segment that has been read, if the store has no room for its page. Every later checkpoint would wait
