@@ -18,7 +18,7 @@ A salt of its own for each prune was our first design. But a prune that is kille
 
 ## Cost
 
-A prune reads two more small files, and each one that fails leaves one. The parts of a prune that was killed stay until another succeeds, or fails at the same link.
+A prune reads two more small files, and each one that fails leaves one. The parts of a prune that was killed stayed until another succeeded, which was [bug 831](831-killed-prune-keeps-its-room.md).
 
 ## Test
 

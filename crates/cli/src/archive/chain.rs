@@ -69,6 +69,9 @@ pub struct Link {
     /// When the last link up to this one ended that finished a pass at a snapshot. The backup then had the records of one moment.
     #[serde(skip)]
     pub consistent_at: Option<SystemTime>,
+    /// Records of timed tables with earlier dates may have expired before the increment that ended the full copy read them.
+    #[serde(skip)]
+    pub tables_expired_before: Option<TimeOfDay>,
 }
 
 impl Link {
@@ -94,6 +97,7 @@ impl Link {
             revocations,
             tables,
             consistent_at: None,
+            tables_expired_before: None,
         }
     }
 
@@ -116,6 +120,7 @@ impl Link {
                 &self.revocations,
                 &self.tables,
                 self.consistent_at,
+                self.tables_expired_before,
             ),
             Tables::are_guarded(&self.tables),
             archive.cipher.as_ref(),
@@ -310,8 +315,11 @@ impl Chain {
     /// parts has been [abandoned](super::prune).
     pub fn rebase(&self, base: &Link, generation: u64) -> Result<bool> {
         let ((file, checksum), link) = (base.seal(&self.archive), base.number);
+        // Once the base is written its parts cannot be taken back, so the note must fit too.
+        let room = self.archive.store.keep_room().map_err(|error| self.archive.unwritable("", &error))?;
         self.archive.write(&Name::Base { link, checksum }.to_string(), file)?;
-        if self.archive.read_note::<()>(&names::abandoned(generation))?.is_some() {
+        drop(room);
+        if self.archive.has(&names::abandoned(generation))? {
             return Ok(false);
         }
         let (name, successor) =
@@ -349,10 +357,18 @@ impl Chain {
 
     pub(super) fn try_read(&self, name: Name) -> std::result::Result<Link, Flaw> {
         let file = self.archive.read(&name.to_string())?;
-        let (link, (causes, watch, _, reported, exceptions, revocations, tables, consistent_at)): (
-            Link,
-            (_, _, Unused, _, _, _, _, _),
-        ) = file.decode_with_appendix(CHAIN)?;
+        let (link, appendix): (Link, (_, _, Unused, _, _, _, _, _, _)) = file.decode_with_appendix(CHAIN)?;
+        let (
+            causes,
+            watch,
+            _,
+            reported,
+            exceptions,
+            revocations,
+            tables,
+            consistent_at,
+            tables_expired_before,
+        ) = appendix;
         let is_other_base = matches!(name, Name::Base { checksum, .. } if checksum != file.checksum);
         let is_ours = link.origin == self.base.origin && link.number == name.link() && !is_other_base;
         is_ours
@@ -364,6 +380,7 @@ impl Chain {
                 revocations,
                 tables: Tables::read_from(&file, tables),
                 consistent_at,
+                tables_expired_before,
                 ..link
             })
             .ok_or(Flaw::Swapped)

@@ -88,6 +88,7 @@ mod tests {
             revocations: Default::default(),
             tables: None,
             consistent_at: None,
+            tables_expired_before: None,
             reported: Some(Reported { expired, expired_before: Some(TimeOfDay(DATE + 1_000)), terms: None }),
         }
     }

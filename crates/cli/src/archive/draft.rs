@@ -1,4 +1,4 @@
-//! The parts of a link or a base that is not committed yet. They are taken back if it never will be, so that a command which runs out
+//! The parts of a link that is not committed yet. They are taken back if it never will be, so that a command which runs out
 //! of room leaves that room to the next.
 
 use std::sync::Mutex;
@@ -25,13 +25,9 @@ impl<'a> Draft<'a> {
         Ok(listed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.written.lock().expect("no worker panics").is_empty()
-    }
-
     /// Removes its parts. No draft with its salt may have been committed, or be committed later.
-    pub fn take_back(self) -> Result {
-        let written = self.written.into_inner().expect("no worker panics");
+    pub fn take_back(&self) -> Result {
+        let written = self.written.lock().expect("no worker panics");
         written.iter().try_for_each(|listed| self.archive.remove(&listed.name().to_string()))
     }
 }

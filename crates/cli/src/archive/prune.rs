@@ -4,21 +4,22 @@
 //! [`chain`](super::chain).
 //!
 //! Prunes of one *generation* give the same records the same names, so one that is repeated after a kill needs no more room. One that
-//! fails takes its parts back, which another may be about to commit. So it first abandons the generation, and then looks for a base. The
-//! other writes its base, and then looks whether the generation is abandoned. At least one of them sees the other, and gives way.
+//! fails takes back its parts and those of earlier prunes, which another may be about to commit. So it first abandons the generation, and
+//! then looks for a base. The other writes its base, and then looks whether the generation is abandoned. At least one of them sees the
+//! other, and gives way.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use rightlink_tree::{Fences, High, Point};
 
 use super::chain::{Chain, Link};
-use super::draft::Draft;
 use super::layers::{divide_records, part_of};
 use super::names::{self, Name};
 use super::removals::{Causes, Reported, range_set};
 use super::store::Clash;
 use super::view::{Backup, Stack};
-use super::{Archive, Listed, PART_BYTES, Part};
+use super::{Archive, Listed, PART_BYTES, Part, Reading};
 use crate::crew::Crew;
 use crate::failure::{Exit, Result};
 use crate::progress::Progress;
@@ -40,32 +41,63 @@ pub fn prune(archive: &Archive, before: SystemTime, crew: &Crew) -> Result<usize
 
 /// Merges these links into the base. It returns `false` if another prune has abandoned their generation.
 fn try_rebase(chain: &Chain, links: &[Link], crew: &Crew) -> Result<bool> {
-    let (archive, number, mut generation) = (&chain.archive, links[links.len() - 1].number, 1);
-    while archive.read_note::<()>(&names::abandoned(generation))?.is_some() {
+    let mut generation = 1;
+    while chain.archive.has(&names::abandoned(generation))? {
         generation += 1;
     }
-    let draft = Draft::new(archive, number, generation);
-    let failure = match merge(chain, links, &draft, crew) {
-        Ok(base) => return chain.rebase(&base, generation),
-        Err(failure) => failure,
-    };
-    if !draft.is_empty() && !chain.was_pruned()? {
-        archive.write_note(&names::abandoned(generation), &(), Clash::Replace)?;
-        let is_base = |name: &String| matches!(name.parse(), Ok(Name::Base { link, .. }) if link == number);
-        if !archive.names()?.iter().any(is_base) && !chain.was_pruned()? {
-            draft.take_back()?;
+    let rebased = merge(chain, links, generation, crew).and_then(|base| chain.rebase(&base, generation));
+    rebased.map_err(|failure| {
+        _ = take_back(chain, links, generation, crew);
+        match failure.exit {
+            Exit::Negative => {
+                failure.and("A prune needs room for each part that it changes, up to a second full copy.")
+            }
+            _ => failure,
         }
-    }
-    Err(match failure.exit {
-        Exit::Negative => {
-            failure.and("A prune needs room for each part that it changes, up to a second full copy.")
-        }
-        _ => failure,
     })
 }
 
+/// Removes the parts that the prunes up to this generation have written for no base, whichever links they merged.
+fn take_back(chain: &Chain, links: &[Link], generation: u64, crew: &Crew) -> Result {
+    let archive = &chain.archive;
+    if chain.was_pruned()? {
+        return Ok(());
+    }
+    let listed = BTreeSet::from_iter(links.iter().flat_map(|link| &link.parts).map(Listed::name));
+    let unknown = |file: String| match names::intended(&file).unwrap_or(&file).parse() {
+        Ok(name @ Name::Part { link, checksum })
+            if chain.base.number < link && link <= chain.last && !listed.contains(&name) =>
+        {
+            Some((file, link, checksum))
+        }
+        _ => None,
+    };
+    // A prune's salt is its generation, an increment's is far greater, and an earlier release's is 0.
+    let left_by_prune = |(file, link, checksum): &(String, u64, u128)| {
+        let is_left = names::intended(file).is_some()
+            || archive.read_part(*link, *checksum).is_ok_and(|(.., salt)| (1..=generation).contains(&salt));
+        Ok(is_left.then(|| (file.clone(), *link)))
+    };
+    let unknown = Vec::from_iter(archive.names()?.into_iter().filter_map(unknown));
+    let mut left = Vec::from_iter(crew.work_offline(&unknown, left_by_prune)?.into_iter().flatten());
+    if left.is_empty() {
+        return Ok(());
+    }
+    // An empty file fits on a full disk.
+    archive.commit(&names::abandoned(generation), Vec::new(), Clash::Replace)?;
+    for name in archive.names()? {
+        if let Ok(Name::Base { link, .. }) = name.parse() {
+            left.retain(|&(_, of)| of != link);
+        }
+    }
+    if chain.was_pruned()? {
+        return Ok(());
+    }
+    crew.work_offline(&left, |(file, _)| archive.remove(file)).map(drop)
+}
+
 /// Returns the new base. The parts that the links do not change stay as they are.
-fn merge(chain: &Chain, links: &[Link], draft: &Draft, crew: &Crew) -> Result<Link> {
+fn merge(chain: &Chain, links: &[Link], generation: u64, crew: &Crew) -> Result<Link> {
     let stack = Stack::new(chain, links, chain.keys.clone(), crew)?;
     let (ranges, last) = (stack.ranges(), links.last().expect("there is a link to merge"));
     let progress = Progress::begin("Pruning", ranges.len() as u64);
@@ -90,7 +122,10 @@ fn merge(chain: &Chain, links: &[Link], draft: &Draft, crew: &Crew) -> Result<Li
                 let kept = Vec::from_iter(whole.stored().filter(|record| !is_dropped(record.key)));
                 whole = part_of(&kept, range.clone(), whole.origin);
             }
-            (split(whole).iter().map(|part| draft.write(part)).collect::<Result<_>>()?, spared)
+            let write = |part: &Part| {
+                chain.archive.write_part_with(last.number, part, &Reading::default(), generation)
+            };
+            (split(whole).iter().map(write).collect::<Result<_>>()?, spared)
         };
         progress.advance(1, parts.iter().map(|part| part.entry.records).sum());
         Ok((parts, spared))

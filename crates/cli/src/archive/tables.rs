@@ -53,7 +53,7 @@ impl Tables {
     }
 
     /// Does the same for all tables that have some of these keys.
-    pub(super) fn latest_horizon(&self, keys: &Fences, time: SystemTime) -> Option<TimeOfDay> {
+    pub fn latest_horizon(&self, keys: &Fences, time: SystemTime) -> Option<TimeOfDay> {
         let tables = self.catalogue.iter().filter(|table| table.id.keys().overlaps(keys));
         tables.filter_map(|table| horizon(table, time)).max()
     }

@@ -45,7 +45,7 @@ impl Tip {
             }
         }
         link.parts.sort_by(|a, b| a.entry.fences.low.cmp(&b.entry.fences.low));
-        if !archive.commit(&name, link.seal(&archive).0, Clash::Fail)? {
+        if !archive.commit_or(&name, link.seal(&archive).0, Clash::Fail, || _ = draft.take_back())? {
             _ = draft.take_back();
             return Ok(false);
         }

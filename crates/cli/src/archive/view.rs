@@ -259,7 +259,7 @@ impl Claim {
         Claim {
             point: link.point,
             exceptions: link.exceptions.unwrap_or(inexact),
-            tables_expired_before: chain.tables_expired_before,
+            tables_expired_before: chain.tables_expired_before.max(link.tables_expired_before),
             is_consistent,
             consistent_at: link.consistent_at,
             may_have_part_of_atomic_write: has_atomic_table && !is_consistent,

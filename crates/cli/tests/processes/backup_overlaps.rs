@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_client::ScanKey;
+use rustix::process::Signal;
 
 use crate::backup::{Job, SMALL_NODES, fill, scans};
 use crate::backup_links::now;
@@ -421,5 +422,24 @@ async fn a_prune_commits_no_part_that_another_has_taken_back() {
     assert_eq!(unlucky.ends().0, Some(1));
     drop(hold);
     lucky.succeeds();
+    site.assert_restores().await;
+}
+
+/// Bug 831.
+#[tokio::test]
+async fn a_prune_that_cannot_write_takes_back_the_parts_of_one_that_was_killed_at_another_link() {
+    let (site, times) = Site::with_links().await;
+    let before = site.bucket.count(".part");
+    let hold = site.bucket.trap("killed PUT .base", Fault::Hold, ALL);
+    let killed = site.start("killed", &format!("backup --prune-before {}", times[1]));
+    hold.sprung().await;
+    killed.signal(Signal::KILL);
+    killed.ends();
+    assert!(site.bucket.count(".part") > before);
+    for (time, file) in [(&times[0], ".part"), (&times[2], ".base")] {
+        let _refusal = site.bucket.trap(&format!("next PUT {file}"), Fault::Status(403), ALL);
+        let next = site.start("next", &format!("backup --prune-before {time}"));
+        assert_eq!((next.ends().0, site.bucket.count(".part")), (Some(1), before));
+    }
     site.assert_restores().await;
 }

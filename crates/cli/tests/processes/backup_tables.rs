@@ -281,6 +281,25 @@ async fn the_increment_that_ends_a_full_copy_outlasts_a_late_scan_that_expires()
     assert!(verdict.contains("The exception is scans dated before"), "{verdict}");
 }
 
+/// Bug 832.
+#[tokio::test]
+async fn a_full_copy_that_is_ended_late_names_what_has_expired_in_its_tables_meanwhile() {
+    let (bucket, cluster) = (MockBucket::start(), Cluster::up(1, ""));
+    make(&cluster, "loads", "--atomic", "load", 1);
+    cluster.run("set max-hold 0s").succeeds();
+    let link = bucket.trap("PUT .link", Fault::Status(403), ALL);
+    assert_eq!(run(&mut in_bucket(&bucket, &cluster, "backup"), "").code, Some(1));
+    drop(link);
+    cluster.run("table create temps --key timed").succeeds();
+    cluster.run("put --table temps 7/2001-01-01T00:00:00Z/late v").succeeds();
+    cluster.run("table set temps --retention 1h --yes").succeeds();
+    until("it has expired", || count(&cluster, "temps") == Some(0)).await;
+    for words in ["backup", "backup --incremental", "backup --verify"] {
+        let said = run(&mut in_bucket(&bucket, &cluster, words), "").succeeds();
+        assert!(said.contains("In tables with a retention, the exception is records dated before"), "{said}");
+    }
+}
+
 /// Bugs 718 and 719. A follower of `49cb1986` asks as any reader of the default table does, and so does a backup through its proxy.
 /// Neither stores a page that has no account of its removals.
 #[tokio::test]

@@ -71,6 +71,12 @@ impl Store for Directory {
         self.handle()?.sync_all()
     }
 
+    fn keep_room(&self) -> io::Result<Option<File>> {
+        let mut file = tempfile::tempfile_in(&self.path)?;
+        file.write_all(&[1; 4096])?;
+        file.sync_all().map(|()| Some(file))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         Ok(unlinkat(self.handle()?, name, AtFlags::empty())?)
     }

@@ -5,6 +5,7 @@ mod directory;
 mod scratch;
 mod watched;
 
+use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -35,6 +36,11 @@ pub trait Store: Send + Sync {
 
     fn sync(&self) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Sets room for a small file aside until the result is dropped, if the store can be full.
+    fn keep_room(&self) -> io::Result<Option<File>> {
+        Ok(None)
     }
 
     fn remove(&self, name: &str) -> io::Result<()>;

@@ -1,5 +1,6 @@
 //! A store whose calls the [vigil](crate::vigil) can name while they last.
 
+use std::fs::File;
 use std::io;
 use std::sync::Arc;
 
@@ -29,6 +30,10 @@ impl Store for Watched {
 
     fn sync(&self) -> io::Result<()> {
         self.during("syncing", "", || self.0.sync())
+    }
+
+    fn keep_room(&self) -> io::Result<Option<File>> {
+        self.0.keep_room()
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

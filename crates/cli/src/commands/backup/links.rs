@@ -389,9 +389,13 @@ impl<'a> Linker<'a> {
             dated_before: it.dated_before.max(reported.expired_before.filter(|_| self.has_missed_expired)),
             has_given_up: it.has_given_up || !causes.spared.is_empty(),
         });
+        let tables = Tables::latest(self.tip.link.tables.clone().into_iter().chain(Tables::of(&self.roster)));
+        let missed = tables.as_ref().filter(|_| self.has_missed_expired);
+        let missed = missed.and_then(|tables| tables.latest_horizon(&self.tip.chain.keys, point.ended));
         let link = Link {
             revocations: Revocations::of(&self.roster, credentials.as_ref()),
-            tables: Tables::latest(self.tip.link.tables.clone().into_iter().chain(Tables::of(&self.roster))),
+            tables,
+            tables_expired_before: self.tip.link.tables_expired_before.max(missed),
             consistent_at: if is_of_snapshot && complete_to.is_some() {
                 Some(point.ended)
             } else {

@@ -28,7 +28,7 @@ pub fn confine(op: &mut Op, scope: &Scope, roster: &Roster) -> Option<Outcome> {
         {
             Some(Outcome::failed(
                 FailureKind::Invalid,
-                "this backup is made by an earlier release, which must be upgraded. Run the same command with the cluster's release",
+                "this backup is made by an earlier release, or through a proxy of one, which must be upgraded. Then run the same command again",
             ))
         }
         Scope::Tree | Scope::TreeOfOldTool => {
