@@ -160,7 +160,10 @@ impl Notation {
     /// Fails for a key to be stored whose time is a present-day one only in another unit, since it would be dated 1970.
     pub fn check_time(self, key: &str) -> Result {
         let time = key.split('/').nth(1).filter(|_| self.form != KeyForm::Bytes && !self.hex);
-        match time.filter(|time| time.parse::<u64>().is_ok() && TimeUnit::default().micros(time).is_err()) {
+        // A number that is too large is how such a key is printed, and has no other spelling.
+        let is_small =
+            |time: &str| time.parse::<u64>().is_ok_and(|number| number < crate::wall_clock::now().0);
+        match time.filter(|time| is_small(time) && TimeUnit::default().micros(time).is_err()) {
             None => Ok(()),
             Some(time) => Err(Exit::BadInput.because(format!(
                 "a key's time counts microseconds, and `{time}` is a present-day time only if it is read otherwise. Write it as \
