@@ -1282,7 +1282,7 @@ It now follows the manual, and demands the same. [The check](the-check-of-format
 
 ## The simulated operator sets the retention again after a fork
 
-Seed 99203073 failed with "records outlive the retention". Its operator had forked a cluster that lost no keys. Since [bug 810](bugs/810-clock-does-not-leap-after-a-fork.md) was fixed, the clock leaps then as after any recovery, so expiry stops until the retention is set again.
+Seed 99203073 failed with "records outlive the retention". Its operator had forked the cluster, which turns the retention off, as its plan says. We first blamed the fix of bug 810.
 The seeds of expiry now do that if a recovery has happened, and then make the same demand. A run with no recovery is unchanged.
 
 ## The waits of the known issues' cases, three process tests, and the tests of cancelled and killed writes
@@ -1301,3 +1301,10 @@ The seeds of expiry now do that if a recovery has happened, and then make the sa
 | `a_purge_says_that_its_key_had_no_record` | Rightly dropped, since `purge.rs` demands that note |
 
 The fix of bug 827 then changed the two tests of `killed.rs` for a function that returns the note's time, and added a renamed note. Its author was the reader above, so that has had no second one.
+
+## A full follower that lags is no longer ready
+
+`fixed/528-restart-on-a-full-disk.py` demanded that a machine with a full disk is ready after 10,000 range deletes. It lacked 164 entries then, and could log no more, so stopping another member would have failed every put. Since bug 789 was fixed it is rightly not ready, and a rolling restart stops there.
+The case now makes both demands: ready after 50 deletes, and not ready after 10,000. The machine has the whole trail after 50, so that run no longer reaches the line which fixed bug 528. A unit test in `gateway/src/member.rs` does.
+
+We first tried to stop the flood just as the follower's log ran out of room. That failed, because the group logged about 150 more entries in the next five seconds, with no request. We did not trace those.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::merge;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ReplicaStatus};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, MachineStatusExt, ReplicaStatus};
 use rightlink_protocol::roster::{GroupEntry, Roster, Stage, is_roster_group};
 use rightlink_wire::shard_address;
 use tokio::sync::Mutex;
@@ -104,16 +104,25 @@ impl Member {
                     "its computer does not count toward the majority that a restart needs yet".into()
                 })
             })
-            .or_else(|| {
-                // A full disk cannot store the trail, however long one waits, and its machine still serves reads.
-                (self.status.ext.awaits_trail && !self.status.disk_full)
-                    .then(|| "it is still fetching the audit trail".into())
-            })
-            .or_else(|| {
-                (self.status.ext.owes_trail && !self.status.disk_full).then(|| {
-                    "it has been away, and is still passing on its entries of the audit trail".into()
-                })
-            })
+            .or_else(|| trail_unreadiness(&self.status.ext, self.status.disk_full).map(String::from))
+    }
+}
+
+/// A full disk cannot store the trail, however long one waits, and its machine still serves reads.
+fn trail_unreadiness(status: &MachineStatusExt, is_disk_full: bool) -> Option<&'static str> {
+    let awaits = status.awaits_trail.then_some("it is still fetching the audit trail");
+    let owes = status
+        .owes_trail
+        .then_some("it has been away, and is still passing on its entries of the audit trail");
+    awaits.or(owes).filter(|_| !is_disk_full)
+}
+
+#[test]
+fn a_machine_waits_for_the_trail_only_while_its_disk_has_room() {
+    for (awaits_trail, owes_trail) in [(true, false), (false, true)] {
+        let status = MachineStatusExt { awaits_trail, owes_trail, ..Default::default() };
+        assert!(trail_unreadiness(&status, false).is_some());
+        assert_eq!(trail_unreadiness(&status, true), None);
     }
 }
 

@@ -1,9 +1,14 @@
-"""A disk is full while the audit trail grows. Its machine restarts, and must be ready although it cannot store the trail."""
+"""A disk is full while the audit trail grows. Its machine restarts, and must be ready.
+
+There are too few deletes for its replica to lag. With `behind` there are thousands, so it lags, and must not be ready (bug 789).
+"""
 
 # passes
+# passes: behind
 
 import contextlib
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -32,9 +37,17 @@ with Site() as site, contextlib.ExitStack() as mounts:
     mounts.callback(subprocess.run, ["umount", "-l", disk], check=True)
     site.found()
     connection = Conn(12400)
-    for batch in range(200):
+    is_behind = "behind" in sys.argv
+    for batch in range(200 if is_behind else 1):
         fill(disk)
         connection.many([clear(b"%d-%d-a" % (batch, n), b"%d-%d-b" % (batch, n) * 100) for n in range(50)])
+    if is_behind:
+        site.until(lambda: "is behind the other replicas" in site.cli("status").stdout, "it was not said to lag")
+        site.until(lambda: not is_ready(site), "it stayed ready")
+        site.kill("c")
+        site.start("c")
+        site.until(lambda: "is behind the other replicas" in site.cli("status").stdout, "it was not said to lag again")
+        judge(is_ready(site), "the machine is ready", "the machine is not ready")
     site.until(lambda: is_ready(site), "the machine was not ready before its restart")
     site.kill("c")
     site.start("c")

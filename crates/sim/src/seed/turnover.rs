@@ -58,7 +58,7 @@ pub fn stage(
     world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
     world.await_groups()?;
     workload.drain(world)?;
-    // The operator may have had to fork. Expiry then stops until the retention is set again, as `status` advises.
+    // The operator may have had to fork. That turns the retention off, and advises setting it again.
     if world.roster().recoveries() != recoveries {
         set_retention(scanners.retention, liar, world)?;
     }
