@@ -135,17 +135,28 @@ impl LocalCluster {
 
     /// The node's process, if it is running or paused.
     pub fn pid(&self, node: usize) -> Option<u32> {
-        let pid = fs::read_to_string(self.pid_path(node)).ok()?.trim().parse().ok()?;
-        process::runs_node(pid, &self.data_dir(node)).then_some(pid)
+        self.recorded_pid(node).filter(|&pid| process::runs_node(pid, &self.data_dir(node)))
+    }
+
+    fn recorded_pid(&self, node: usize) -> Option<u32> {
+        fs::read_to_string(self.pid_path(node)).ok()?.trim().parse().ok()
     }
 
     /// Fails with the node's last words if it is not running.
     pub fn require_running(&self, node: usize) -> Result<(), LocalError> {
-        if self.pid(node).is_some() {
+        if self.pid(node).is_some() || self.is_live_child(node) {
             return Ok(());
         }
         let last_words = self.end_of_log(node, LOG_LINES_QUOTED);
         Err(LocalError::Exited { node, log: self.log_path(node), last_words })
+    }
+
+    /// Whether the node is a child that has not exited. Until a new child is next given a core, it may still show its parent's
+    /// command line, and so pass for a stranger.
+    fn is_live_child(&self, node: usize) -> bool {
+        let pid = self.recorded_pid(node);
+        let mut children = self.children.lock().unwrap_or_else(PoisonError::into_inner);
+        children.iter_mut().any(|child| Some(child.id()) == pid && matches!(child.try_wait(), Ok(None)))
     }
 
     pub fn end_of_log(&self, node: usize, lines: usize) -> String {

@@ -1,11 +1,11 @@
 //! The life of processes, with a shell script in the place of the node.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rightlink_local::{LocalCluster, LocalError, PortLease, Settings, Signal, lease_ports};
+use rightlink_local::{Host, LocalCluster, LocalError, PortLease, Settings, Signal, lease_ports};
 
 struct Fixture {
     local: LocalCluster,
@@ -69,6 +69,23 @@ fn a_stranger_with_a_nodes_old_pid_is_left_alone() {
     assert!(stranger.try_wait().unwrap().is_none());
     stranger.kill().unwrap();
     stranger.wait().unwrap();
+}
+
+/// The launcher stands in for a child that still shows its parent's command line.
+#[test]
+fn a_child_whose_command_line_names_no_node_is_not_said_to_have_exited() {
+    let Fixture { dir, .. } = &fixture();
+    let launcher = ["sh", "-c", "exec sleep 600"].map(String::from).into();
+    let host = Host { ip: Ipv4Addr::LOCALHOST, launcher, zone: None };
+    let local = LocalCluster::open(dir.path(), &idle_node()).unwrap().on_hosts(vec![host]);
+    local.start(&[0]).unwrap();
+    while local.pid(0).is_some() {
+        std::thread::yield_now();
+    }
+    let verdict = local.require_running(0);
+    let pid = fs::read_to_string(dir.path().join("node-0.pid")).unwrap();
+    assert!(Command::new("sh").args(["-c", &format!("kill {pid}")]).status().unwrap().success());
+    verdict.unwrap();
 }
 
 #[test]
