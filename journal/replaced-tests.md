@@ -1308,3 +1308,18 @@ The fix of bug 827 then changed the two tests of `killed.rs` for a function that
 The case now makes both demands: ready after 50 deletes, and not ready after 10,000. The machine has the whole trail after 50, so that run no longer reaches the line which fixed bug 528. A unit test in `gateway/src/member.rs` does.
 
 We first tried to stop the flood just as the follower's log ran out of room. That failed, because the group logged about 150 more entries in the next five seconds, with no request. We did not trace those.
+
+## Three tests that failed by chance on a crowded computer
+
+Nobody but their author has checked these changes yet.
+
+**`test_dead_range.py`** demanded the cause `RANGE_DOWN` from the first answer of every survivor. Its six machines form two sets of three, so one survivor shares all its groups of data with both victims, and may rightly say `MAY_BE_CUT_OFF`. So may any other whose mate has just run late.
+Every answer must still be `UNAVAILABLE` and refused, with one of those two causes. Each machine that holds a healthy key must come to say `RANGE_DOWN`. The lone survivor may say either.
+
+**`the_depots_edges_gather_by_themselves`** demanded gathering whatever the computer gave it. The planner joins no groups while machines are strained, and by its costs it gains too little from that below about 850 requests a second. The slowed scanners made at most 1,080, so a few milliseconds of latency took away the reason to gather.
+They now pause for 10 ms in place of 50, and do so from the start, so that no peak is remembered. The test demands the same gathering unless the scanners have spent ten seconds below 1,000 inserts a second, and the same records in any case.
+By itself that is weaker on a crowded computer. So the simulator's new `edges_that_were_dealt_to_every_group_gather_on_half_of_six_machines` makes the same demand with the real limits and no excuse, within 20 s in place of 120.
+
+**`two_sides_that_each_fork_keep_their_own_writes_although_one_was_interrupted`** is unchanged. Its `local up` failed once with "still there after SIGKILL", which hid an earlier error. A killed process is given ten seconds, but there is a way to that message with no wait at all.
+A new child shows its parent's command line until it is next given a core: 66 of 1,541 did on two crowded cores, for up to 28 ms. Such a node passes for a stranger, so `local up` says that it has exited, does not signal it, and then finds it running. That fits the failure, which was not repeated.
+`require_running` now reports no exit of a child that has not exited, which `a_child_whose_command_line_names_no_node_is_not_said_to_have_exited` shows. `kill` can still miss a node that is so young, and its error still hides the first one in `local up`.

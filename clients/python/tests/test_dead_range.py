@@ -6,7 +6,7 @@ import itertools
 import pytest
 from cluster import Cluster, insist, until
 from grpc import StatusCode
-from plain import REFUSED, failure, plain
+from plain import REFUSED, Plain, failure, plain
 
 from rightlink import AsyncClient, Client, Incomplete, Key, Refused
 
@@ -41,6 +41,18 @@ def pin(cluster: Cluster, keys: list[Key]) -> dict[Key, set[str]]:
     return looks[-1]
 
 
+def refuse_a_delete(caller: Plain, dead: Key, deadline: object, has_a_live_group: bool) -> None:
+    """A machine blames the range only while it hears a majority of some group of its own, which one late mate can prevent."""
+    down, cut_off = (REFUSED | {"rightlink-cause": cause} for cause in ["RANGE_DOWN", "MAY_BE_CUT_OFF"])
+
+    def is_final() -> bool:
+        code, trailers = failure(lambda: caller.call("Delete", key=dead, deadline=deadline))
+        assert code == StatusCode.UNAVAILABLE and trailers in (down, cut_off), (code, trailers)
+        return trailers == down or not has_a_live_group
+
+    until("a machine with a live group blames the range", is_final)
+
+
 async def read_behind_many(cluster: Cluster, dead: Key, healthy: Key) -> set[object]:
     """At twenty retries a second, the lookups of the dead key would keep their turns for longer than the timeout."""
     async with AsyncClient(cluster.addresses, timeout=30) as client:
@@ -64,16 +76,15 @@ def test_a_dead_range_is_refused_while_the_others_serve() -> None:
             cluster.kill_one(cluster.addresses.index(victim))
 
         # Lookups come first. Until a leader has missed its followers, a write to it is rightly unknown.
-        callers = [plain(address) for address in cluster.addresses if address not in victims]
+        callers = {address: plain(address) for address in cluster.addresses if address not in victims}
         codes = [StatusCode.UNAVAILABLE.value[0] if key in dead else 0 for key in sample]
-        for caller in callers:
+        for caller in callers.values():
             results = caller.call("Batch", operations=[{"get": {"key": key}} for key in sample]).results
             assert [result.failure.code for result in results] == codes
             assert [result.value for result in results] == [b"" if key in dead else b"before" for key in sample]
-        for caller in callers:
+        for address, caller in callers.items():
             deadline = caller.deadline(healthy[0])
-            trailers = REFUSED | {"rightlink-cause": "RANGE_DOWN"}
-            assert failure(lambda: caller.call("Delete", key=dead[0], deadline=deadline)) == (StatusCode.UNAVAILABLE, trailers)
+            refuse_a_delete(caller, dead[0], deadline, has_a_live_group=any(address in machines[key] for key in healthy))
             results = caller.call("Batch", operations=[{"put": {"key": key}} for key in sample], deadline=deadline).results
             assert [result.failure.refused for result in results] == [key in dead for key in sample]
             assert [result.failure.code for result in results] == codes

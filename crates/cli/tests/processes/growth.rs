@@ -1,6 +1,7 @@
 //! Data outgrows a cache, a log and a group, and the cluster gains a machine.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -64,20 +65,36 @@ async fn a_replica_that_is_far_behind_catches_up_by_snapshot() {
     assert_holds_exactly(&cluster, &records).await;
 }
 
+/// The planner gathers edges only if they have requests enough to batch, and their machines are not strained. Scanners that keep
+/// their pace show both. Where the computer cannot give that, only the records are judged. The simulator's `gathering.rs`
+/// demands the same gathering on every computer.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_depots_edges_gather_by_themselves() {
     const DEPOTS: u32 = 24;
+    /// In inserts a second. The planner needs about 400, and the scanners make at most 2,400.
+    const LEAST_PACE: f64 = 1000.0;
+    const MOST_TIME_BEHIND: Duration = Duration::from_secs(10);
     let cluster = Cluster::up(6, "--shards 1 --leaf-records 16 --cache-mb 16");
     let (load, client) = (Load::start(&cluster, DEPOTS, DEPOTS).await, cluster.client().await);
-    load.advance(3_000).await;
-    // The planner rightly leaves the edges apart if their machines are busy.
+    // The planner would remember a higher peak, and keep the edges apart for its return.
     load.slow_down();
+    load.advance(3_000).await;
     cluster.deal_edges(DEPOTS).await;
     cluster.run("hold balance 0s").succeeds();
+    let (mut last, mut behind) = ((Instant::now(), load.acknowledged()), Duration::ZERO);
     eventually("at most half of the machines have edges", async || {
         let mut leaders = BTreeSet::new();
         for depot in 1..=DEPOTS {
             leaders.insert(client.locate(key(depot)).await.unwrap().route.leader);
+        }
+        let (span, inserts) = (last.0.elapsed(), load.acknowledged() - last.1);
+        last = (Instant::now(), load.acknowledged());
+        if (inserts as f64) < LEAST_PACE * span.as_secs_f64() {
+            behind += span;
+        }
+        if behind > MOST_TIME_BEHIND {
+            eprintln!("The scanners could not keep their pace, so gathering is not judged.");
+            return Some(());
         }
         (leaders.len() <= 3).then_some(())
     })

@@ -1,13 +1,16 @@
 //! Right edges gather on few leaders, spread as the load grows, and move on without their clients paying for it.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
 use rightlink_sim::world::{Crash, Fault, Setup, World};
+use rightlink_tree::{GroupId, Key, Level};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// A twenty-fourth of the real one, so that a few thousand requests a second are a heavy load.
@@ -73,6 +76,45 @@ fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() 
 #[test]
 fn edges_gather_on_one_leader_among_three_machines() -> Result<(), Violation> {
     flood(3, 1..=1, 3..=3)
+}
+
+/// With the real batch rate, and the load of the test of real processes in `growth.rs`.
+#[test]
+fn edges_that_were_dealt_to_every_group_gather_on_half_of_six_machines() -> Result<(), Violation> {
+    const DEPOTS: usize = 24;
+    const RATE: u32 = 4000;
+    let settings = Settings { leaf_records: 16, ..Settings::default() };
+    let mut world = World::new(Setup { machines: 6, settings, ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 3600 * SECOND);
+    let mut load = Load::new(&mut world, 4).with_depots(DEPOTS);
+    load.offer(&mut world, RATE, 4 * SECOND)?;
+    let homes = |world: &mut World, load: &Load| -> Result<Vec<(Key, GroupId)>, Violation> {
+        world.check_tree()?;
+        let home = |key: Key| {
+            let leaf = world.nodes().find(|it| it.fact.level == Level::LEAF && it.fact.fences.contains(&key));
+            Some((key, leaf?.fact.group))
+        };
+        Ok(load.as_loaded().into_iter().take(DEPOTS).map(|depot| depot.last_key).filter_map(home).collect())
+    };
+    let roster = world.roster().clone();
+    let groups = Vec::from_iter(roster.groups.keys().copied().filter(|&group| roster.is_open(group)));
+    for ((key, home), &to) in homes(&mut world, &load)?.into_iter().zip(groups.iter().cycle()) {
+        let wish = Move { level: Level::LEAF, key, neighbours: 0, to };
+        world.ask(world.leader_of(home).unwrap(), &AdminRequest::Move(wish))?;
+        world.run_for(SECOND / 10)?;
+    }
+    let mut leaders_after = |world: &mut World, span| -> Result<usize, Violation> {
+        assert_eq!(load.offer(world, RATE, span)?.failed, 0);
+        let homes = homes(world, &load)?;
+        assert_eq!(homes.len(), DEPOTS);
+        Ok(BTreeSet::from_iter(homes.into_iter().map(|(_, home)| world.leader_of(home).unwrap())).len())
+    };
+    assert_eq!(leaders_after(&mut world, 2 * SECOND)?, 6);
+    world.hold(Chore::Balance, Duration::ZERO);
+    let leaders = leaders_after(&mut world, 20 * SECOND)?;
+    assert!(leaders <= 3, "{leaders} machines have edges");
+    world.check_history()
 }
 
 /// Eighteen machines make six sets of three, so some set is always free to take the edges that move on. For each nine

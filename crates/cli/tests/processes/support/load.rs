@@ -58,9 +58,14 @@ impl Load {
         Load { scanners: (0..scanners).zip(clients.iter().cycle()).map(start).collect(), progress }
     }
 
-    /// Has each scanner pause between its scans from now on, so that the load is light on any computer.
+    /// Has each scanner pause between its scans from now on, so that the load is light on any computer. Each then makes
+    /// at most 100 inserts a second.
     pub fn slow_down(&self) {
         self.progress.is_slow.store(true, Relaxed);
+    }
+
+    pub fn acknowledged(&self) -> u64 {
+        self.progress.acknowledged.load(Relaxed)
     }
 
     /// Waits until so many more inserts are acknowledged.
@@ -88,7 +93,7 @@ async fn scanner(client: Client, depot: u32, progress: Arc<Progress>) -> Records
     let mut mine = Records::new();
     while !progress.is_over.load(Relaxed) {
         if progress.is_slow.load(Relaxed) {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
         let key = key(depot);
         client.put(key.clone(), value_of(&key)).await.unwrap();
