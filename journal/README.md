@@ -178,6 +178,7 @@ that the work began from.
 | [a-manual-for-an-afternoon](a-manual-for-an-afternoon.md) | Putting the common case first, and where each fact went |
 | [saying-the-design-once](saying-the-design-once.md) | The same for the design, the reference and the changelog |
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
+| [what-the-fixes-left](what-the-fixes-left.md) | The leads and the unfinished designs after bugs 701 to 837 |
 | [failures-by-chance](failures-by-chance.md) | No wait is retried, a failed run names its tests, and nodes are stalled on purpose |
 | [taking-out-features](taking-out-features.md) | Keeping the fixes that followed format 10, and the commits that take its features out |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md), [stricter-process-tests](stricter-process-tests.md) | Whether the tests can fail |

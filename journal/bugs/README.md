@@ -492,18 +492,45 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [793](793-lookups-at-an-old-snapshot-pass-the-bound.md) | Lookups at an old snapshot take a node past its memory bound | fixed |
 | [794](794-shared-reads-keep-a-drained-node-running.md) | Shared reads keep a drained node running | fixed |
 | [795](795-short-stall-drops-slow-readers-answers.md) | After a short stall, slow readers lose their answers and shut out other callers | fixed |
+| [796](796-index-build-does-not-give-way.md) | A build of the index does not give way to requests | open |
+| [797](797-returned-machine-is-left-idle.md) | A sound machine that returns from a pause or a cut is left idle | fixed |
+| [798](798-index-build-stops-itself.md) | With many shards and a small cache, a build of the index all but stops | fixed |
+| [799](799-shards-pass-the-memory-bound-in-a-build.md) | With many shards, a build of the index takes a node past its bound on memory | open |
+| [800](800-lookups-of-large-scans-collapse.md) | Lookups of parcels with large scans collapse | open |
+| [801](801-index-stays-behind-on-an-idle-cluster.md) | After a bulk load the index stays behind on an idle cluster | fixed |
+| [802](802-status-calls-named-machines-down.md) | With hundreds of host names, `status` calls running machines down | fixed |
 | [803](803-a-routes-neighbours-showed-others-keys.md) | A route's neighbours showed others' keys | fixed |
+| [804](804-shards-hide-a-spares-room.md) | With shards, a large group was neither repaired nor drained although a spare had room | fixed |
 | [805](805-unknown-recovery-is-refused-as-busy.md) | A request that names an unknown recovery is refused as busy | fixed |
 | [806](806-format-10-was-changed.md) | One upgraded machine makes every machine of `d796e2ab` panic | fixed |
 | [807](807-the-simple-way-lost-a-batch.md) | The manual's simple way lost a batch | fixed |
+| [808](808-repair-fills-shared-disks.md) | The repair of one host filled the disks of the others | fixed |
 | [809](809-a-load-through-a-proxy-placed-no-edge.md) | A load through a proxy placed no edge | fixed |
 | [810](810-clock-does-not-leap-after-a-fork.md) | After a fork or a recovery that lost no keys, no hold counted | fixed |
 | [811](811-a-narrow-role-was-told-of-no-other-machine.md) | A role for some depots was told of no other machine | fixed |
 | [812](812-snapshot-read-of-a-dropped-table.md) | `get --snapshot` and `rewind` found nothing in a table that was made again | fixed |
 | [813](813-backup-without-a-hold-is-refused.md) | A backup without a hold is refused although it lacks nothing | open |
+| [814](814-setting-aside-fills-the-disk.md) | Setting replicas aside filled the disk | fixed |
 | [815](815-hung-segment-is-not-supplied.md) | A replica on which a segment's read hangs gives none of it to a repair | fixed |
 | [816](816-bucket-with-object-lock.md) | A backup to a bucket with Object Lock failed at its first file | fixed |
 | [817](817-follower-stands-still-in-silence.md) | A follower stood still in silence | fixed |
+| [818](818-mixed-compression-fills-small-machines.md) | Small machines that joined were filled, if only some records compressed | fixed |
 | [819](819-large-past-or-failed-read-costs-history.md) | A large past, or one failed read, costs a snapshot its history | fixed |
 | [820](820-history-of-one-full-disk.md) | A snapshot is too old at one leader, although other replicas have its history | open |
 | [821](821-one-caller-takes-all-places-for-snapshots.md) | One caller can take all the places for snapshots | fixed |
+| [822](822-name-is-used-again-in-format-10.md) | Before `upgrade finalize`, a dropped table's name was used again while a cut-off group served it | fixed |
+| [823](823-table-is-refused-at-a-machine-without-mates.md) | A machine whose own groups were down refused to look a table up | fixed |
+| [824](824-undone-drop-removes-later-records.md) | A merge took a drop that had been undone for a delete of later records | fixed |
+| [825](825-where-gives-up-at-a-machine-without-mates.md) | `where` at a machine whose own groups were down left out scans that it could read | fixed |
+| [826](826-idle-machine-with-a-hung-disk-is-ready.md) | An idle machine whose disk hangs stays ready | fixed from format 10 on |
+| [827](827-next-command-did-not-wait-for-an-interrupted-one.md) | The next command did not wait for one that was interrupted | fixed |
+| [828](828-put-right-after-cancel-was-replaced.md) | A write that began right after `task.cancel()` was replaced by the cancelled one | fixed |
+| [829](829-bench-wrote-into-a-table-of-bytes.md) | `bench` wrote among the real records of a table of bytes | fixed |
+| [830](830-bounds-of-bytes-had-escapes-in-json.md) | Bounds in a table of bytes still had escapes in JSON | fixed |
+| [831](831-killed-prune-keeps-its-room.md) | A killed prune kept its room for good | fixed |
+| [832](832-late-end-of-a-full-copy.md) | A full copy that was ended late named too early an exception for timed tables | fixed |
+| [833](833-python-aborted-at-exit-in-a-finalizer.md) | Python still aborted at its exit, if a daemon thread was running a finalizer | fixed |
+| [834](834-lost-drop-of-a-lost-table-in-format-10.md) | Before format 11, a merge missed the drop of a table that a recovery had lost | fixed |
+| [835](835-dropped-table-is-found-empty.md) | A scan of a dropped table was empty and complete | fixed |
+| [836](836-sealing-after-a-rewind-destroys-the-snapshot.md) | Half a minute after a rewind had stopped for lack of room, its snapshot was lost | fixed |
+| [837](837-snapshot-of-a-dead-group-is-called-closed.md) | A keep or a release called a snapshot closed while its group was down | fixed |

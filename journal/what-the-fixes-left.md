@@ -1,0 +1,42 @@
+# What the fixes of bugs 701 to 837 left
+
+Three independent tests of the whole store, and one of each group of fixes, ended with these leads. None has a number or a test. The open bugs that have both are among [the known issues](../docs/limits.md#known-issues).
+
+## Seen on real processes
+
+| Area | Lead |
+|---|---|
+| Tables | `table list` on the small side of a partition prints an old list, and exits with 0. `status` shows no pending drop |
+| Snapshots | Before `upgrade finalize`, a keep in a mixed cluster still called an open snapshot closed, probably at a machine of `d796e2ab`. In format 10, one released snapshot of about 170 stayed listed |
+| Rewind | Its refusal says that the snapshot can still be read, and does not look |
+| Restores | A killed restore that is repeated after the backup has dropped a table leaves that table empty, and exits with 0 |
+| Merges | In format 10, remains that are merged after a backup put a lost table's records into `recovered-N` as well |
+| Files | In a table of bytes, a header with other names, such as `Name,Code`, is stored as a record, with a note |
+| Python | A closed client keeps its thread while a view or an iterator is referenced |
+| Backups | `backup` fails at a limit of 40 open files |
+| `check` | It counts entries of the parcel index as records |
+| Full disks | A group whose follower had just run out of room logged about 150 entries in five seconds, with no request |
+| `where` | Beside a link that was broken one way, two lookups were refused as overload at a light load |
+
+## By reading
+
+| Area | Lead |
+|---|---|
+| Python | Beneath two or more layers of tasks, a write is not cancelled at once, so one that begins right after `cancel()` may be replaced |
+| Tables | A read that passes the leader's gate just before a drop is logged could be served after the first purge. A few messages print a key of bytes as a scan's |
+| Snapshots | A keep or a release that fails for one range has acted on the others, and the libraries call it refused. Thinning history is not paced by the disk's room. Another name with the role `backup` can take a hold over |
+| Backups | `status` does not report one that a recovery has ended. The confirmed read of the roster falls back to an unconfirmed one after a quarter of the timeout |
+| Readiness | A follower whose disk is full, and which does not lag yet, is ready. So is an idle machine at the first probe after its disk hangs |
+| Damage | `delete --unreadable` gives up the sound parts of an ordinary leaf whose reads hang, and those that only a machine of `d796e2ab` holds |
+| Moves | If the leaver and the newcomer are both lost during a joint membership, and the other two reboot, `status` advises a recovery where a `vouch` would do |
+| Room | `fresh_start` miscounts with shards. A kept replica with doubtful writes may wait in `set_aside` for good |
+
+## Designs that are not finished
+
+- Snapshots, `where` and sweeps still ask all groups by three mechanisms. They share only the go-between for a broken link.
+- Log entries are classified in several matches with no wildcard, and not by one declaration. `depot_from` and its like still take any bytes.
+- The seeded model of merges makes its backups at rest, so it does not catch bug 717. The seeds' judge of snapshots looks for gaps only in the healed cluster.
+- Copies, sealing, counts and purges are not in the machine's budget for background work.
+- Seven seeds that failed at `d796e2ab` now pass, but only because the protocol has changed. They were not traced: 77000440, 71000463, 71000004, 72000193 (`--kind shard`), 4471100007, 4471100044 and 4471100552.
+- The expected failure of bug 661 replays three seeds, so any change of the protocol may hide it.
+- No fix's cost was timed, apart from those of bugs 796 to 799. `bench` now reads all of its depots first, which warms the caches, so a measurement needs `--beside-real-records`.
