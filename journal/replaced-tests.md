@@ -1323,3 +1323,17 @@ By itself that is weaker on a crowded computer. So the simulator's new `edges_th
 **`two_sides_that_each_fork_keep_their_own_writes_although_one_was_interrupted`** is unchanged. Its `local up` failed once with "still there after SIGKILL", which hid an earlier error. A killed process is given ten seconds, but there is a way to that message with no wait at all.
 A new child shows its parent's command line until it is next given a core: 66 of 1,541 did on two crowded cores, for up to 28 ms. Such a node passes for a stranger, so `local up` says that it has exited, does not signal it, and then finds it running. That fits the failure, which was not repeated.
 `require_running` now reports no exit of a child that has not exited, which `a_child_whose_command_line_names_no_node_is_not_said_to_have_exited` shows. `kill` can still miss a node that is so young, and its error still hides the first one in `local up`.
+
+## A second reading of the last changes
+
+These verdicts come from reading, by somebody who wrote none of the changes.
+
+| Test | Verdict |
+|---|---|
+| The seeds of expiry, which set the retention again | As strict with no recovery. A recovery does turn the retention off (`stops_expiry` in its plan), so the old demand was wrong after one. But the seed asks only whether one has happened, and so would not notice a retention that stayed on |
+| `KeepWriteIdsAfterLoss`, now hunted by `rule11-retry-is-the-first-write-after-the-loss` | As strict. The plant must still be caught, by the same retry with no write before it, and the old script still runs |
+| `PurgeLooksOnce`, now hunted by `tables-made-again-under-a-late-put` | As strict in format 10, where it is the earlier script. No script catches that plant in format 11, where the drop's change of the roster hides it |
+| `under_retention_the_benchmark_finds_live_records_there_and_old_ones_gone` | Stricter than when any cause was excused, and weaker than when no error was. `no_answer` is not only a matter of speed: a request that expiry made hang would pass, while fewer than a tenth do. A wrong answer, an unavailable range and a busy one still fail it |
+| The two tests of `killed.rs` | As strict for a running command, a dead one and a withdrawn note, and stricter by the renamed one. Slightly weaker for a dying command: it now demands only that the call waits until the note lapses, and ignores what it returns. That wait is what protects the next write |
+| `a_command_waits_for_one_that_is_still_waiting_out_an_interrupted_write` | New, and it judges by the key's value |
+| `fixed/528-restart-on-a-full-disk.py` | The old demand was wrong once bug 789 was fixed. The run with `behind` is stricter, though it probes only once after the restart, when a machine may be unready for other reasons. The plain run is weaker, since it would pass without the fix of bug 528. The unit test covers that rule, but not that `disk_full` is passed to it |
