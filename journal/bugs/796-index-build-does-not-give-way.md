@@ -17,7 +17,10 @@ Status: open. No request failed in the one run with the fix, but answers are sti
 
 The rates differ, since each is a fifth of that run's peak. The second build took 47 s.
 
-**What is left.** The aim is at most twice the usual p99. The tail began 0 to 2 s after the switch, so we suspect the moves that spread the index's range and the first query of every group, which no budget holds back. That is not traced, and no test shows it.
+**What is left.** The aim is at most twice the usual p99. The tail began 0 to 2 s after the switch, so we suspect the moves that spread the index's range and the first query of every group, which no budget holds back. That is not traced.
 A new leader still sorts again, so the count can rise after an election. It also rises while inserts into unread leaves outpace a slowed sort.
 
 **Test** of what is fixed: `a_build_gives_way_on_contended_cores_never_stops_and_only_goes_forward` in `machine/races/index_pace.rs`.
+
+**Case** of what is left: `tests/known-issues/796-index-build-delays-answers.py`, with 24 nodes on two cores and 1.5 million records. It showed the bug in two of four runs, with a p99 of 135 and 121 ms against at most 48 before and after. `d796e2ab` had 473 ms in its one run. Six or twelve nodes showed nothing.
+In five more runs on busy cores, some with other sizes, neither the preload nor the first load ended in its time. That is not traced, and the case counts it as a miss.

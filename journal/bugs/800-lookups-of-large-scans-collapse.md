@@ -1,6 +1,6 @@
 # Bug 800: lookups of parcels with large scans collapse
 
-Status: open. The repeated reads are gone, but the only run of the flood since then still collapsed. It had development builds on a very busy computer, where two callers got just 2.2 answers a second.
+Status: open. The repeated reads are gone, and the flood is served if cores are free. It still collapses on crowded ones.
 
 **Found by** an independent test at the limits.
 
@@ -13,3 +13,6 @@ Status: open. The repeated reads are gone, but the only run of the flood since t
 **Cost.** A lookup of many small scans takes a further step just after its machine has started or has read a large one. A flood of lookups is still not shed, which is bug 680, and `known_680_a_flood_of_lookups_is_shed_and_spares_the_scanners` shows that.
 
 **Test.** `a_lookup_of_large_scans_reads_each_about_once` in `machine/races/index_pace.rs`.
+
+**Case** of what is left: `tests/known-issues/800-lookups-of-large-scans-collapse.py`. It missed in the runs in which two callers got 21 answers a second or more: 200 callers then got 43, and 600 got 101, with no failure. In one more run, 200 got 28 and 61 calls failed. The original script agreed, with 79 and 146, where `d796e2ab` gave none.
+When it shared its three cores with three other cases, two callers got 6.6 answers a second, and 200 got 0.1.
