@@ -178,6 +178,10 @@ that the work began from.
 | [a-manual-for-an-afternoon](a-manual-for-an-afternoon.md) | Putting the common case first, and where each fact went |
 | [saying-the-design-once](saying-the-design-once.md) | The same for the design, the reference and the changelog |
 | [layers-and-ci](layers-and-ci.md) | Layers, a crate for clients, stages side by side, and the size of each family of mechanisms |
+| [table-drops](table-drops.md), [table-identity](table-identity.md), [tables-of-a-point](tables-of-a-point.md) | A drop that every group logs, one identity through restores and forks, and the tables of a backup's point |
+| [snapshot-requests](snapshot-requests.md) | Opening, keeping and releasing take effect once, and have owners |
+| [joint-consensus](joint-consensus.md), [background-budget](background-budget.md) | Exchanging two voters at once, and one budget for the index's background work |
+| [hidden-recovery-losses](hidden-recovery-losses.md) | Why a story of the audit lost writes |
 | [what-the-fixes-left](what-the-fixes-left.md) | The leads and the unfinished designs after bugs 701 to 837 |
 | [failures-by-chance](failures-by-chance.md) | No wait is retried, a failed run names its tests, and nodes are stalled on purpose |
 | [taking-out-features](taking-out-features.md) | Keeping the fixes that followed format 10, and the commits that take its features out |

@@ -1337,3 +1337,5 @@ These verdicts come from reading, by somebody who wrote none of the changes.
 | The two tests of `killed.rs` | As strict for a running command, a dead one and a withdrawn note, and stricter by the renamed one. Slightly weaker for a dying command: it now demands only that the call waits until the note lapses, and ignores what it returns. That wait is what protects the next write |
 | `a_command_waits_for_one_that_is_still_waiting_out_an_interrupted_write` | New, and it judges by the key's value |
 | `fixed/528-restart-on-a-full-disk.py` | The old demand was wrong once bug 789 was fixed. The run with `behind` is stricter, though it probes only once after the restart, when a machine may be unready for other reasons. The plain run is weaker, since it would pass without the fix of bug 528. The unit test covers that rule, but not that `disk_full` is passed to it |
+
+Somebody who wrote neither read the new tests of a dead range and of gathering. The first is as strict for every machine that has a live group. The second is weaker on a computer that cannot keep the pace, and its twin in the simulator makes the whole demand.
