@@ -1330,7 +1330,7 @@ These verdicts come from reading, by somebody who wrote none of the changes.
 
 | Test | Verdict |
 |---|---|
-| The seeds of expiry, which set the retention again | As strict with no recovery. A recovery does turn the retention off (`stops_expiry` in its plan), so the old demand was wrong after one. But the seed asks only whether one has happened, and so would not notice a retention that stayed on |
+| The seeds of expiry, which set the retention again | As strict with no recovery. A recovery stops expiry until the retention is set again (`stops_expiry` in its plan), so the old demand was wrong after one |
 | `KeepWriteIdsAfterLoss`, now hunted by `rule11-retry-is-the-first-write-after-the-loss` | As strict. The plant must still be caught, by the same retry with no write before it, and the old script still runs |
 | `PurgeLooksOnce`, now hunted by `tables-made-again-under-a-late-put` | As strict in format 10, where it is the earlier script. No script catches that plant in format 11, where the drop's change of the roster hides it |
 | `under_retention_the_benchmark_finds_live_records_there_and_old_ones_gone` | Stricter than when any cause was excused, and weaker than when no error was. `no_answer` is not only a matter of speed: a request that expiry made hang would pass, while fewer than a tenth do. A wrong answer, an unavailable range and a busy one still fail it |
