@@ -11,3 +11,9 @@
 | The installs and the directories of older releases shared three ports | The installs have others |
 
 `with-stalls` uses the freezer of cgroups. With signals it would wake a node that a test has stopped, and an earlier injector crashed `strace`.
+
+## What the stalls showed
+
+We ran the 489 process tests once while 1,665 nodes were stalled 3,482 times. One failed: `a_command_is_not_referred_to_a_former_leader_of_the_roster_for_ever` waited for a restarted machine to be handed its lead. It did so again in one run of six, and in none of six without stalls.
+The machine was fit, and no lead had been offered to it. By the code, a leader hands over nothing while its peers keep running late, which is meant. So after 15 s the test now pauses the leader until there is an election. It makes the same demand afterwards.
+The test of gathering was left out of that run, and passed four runs under stalls once it had been replaced.

@@ -13,6 +13,9 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 | Merges | In format 10, remains that are merged after a backup put a lost table's records into `recovered-N` as well |
 | Files | In a table of bytes, a header with other names, such as `Name,Code`, is stored as a record, with a note |
 | Python | A closed client keeps its thread while a view or an iterator is referenced |
+| Python | Beside daemon threads that keep making objects with slow finalizers, an exit took over 30 s, probably by the fix of bug 833. `keep_snapshot` of a dropped table returns `True` at a machine that has just woken |
+| Snapshots | A partial `snapshot list` prints another table's gap as raw bytes |
+| `local up` | `kill` can miss a node that has only just started, and its error then hides the first one |
 | Backups | `backup` fails at a limit of 40 open files |
 | `check` | It counts entries of the parcel index as records |
 | Full disks | A group whose follower had just run out of room logged about 150 entries in five seconds, with no request |
@@ -22,7 +25,6 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 
 | Area | Lead |
 |---|---|
-| Python | Beneath two or more layers of tasks, a write is not cancelled at once, so one that begins right after `cancel()` may be replaced |
 | Tables | A read that passes the leader's gate just before a drop is logged could be served after the first purge. A few messages print a key of bytes as a scan's |
 | Snapshots | A keep or a release that fails for one range has acted on the others, and the libraries call it refused. Thinning history is not paced by the disk's room. Another name with the role `backup` can take a hold over |
 | Backups | `status` does not report one that a recovery has ended. The confirmed read of the roster falls back to an unconfirmed one after a quarter of the timeout |

@@ -291,9 +291,21 @@ async fn a_command_is_not_referred_to_a_former_leader_of_the_roster_for_ever() {
     cluster.local.kill(&[0]).unwrap();
     client.admin(&outsider, request.clone()).await.unwrap();
     cluster.local.start(&[0]).unwrap();
+    let leads = async |node| {
+        let reply = client.admin(&cluster.local.address(node), AdminRequest::Status).await;
+        matches!(reply, Ok(AdminReply::Status(status)) if status.replicas[0].serving)
+    };
+    let restarted = std::time::Instant::now();
     eventually("the first machine leads the roster's group again", async || {
-        let reply = client.admin(&cluster.local.address(0), AdminRequest::Status).await;
-        matches!(reply, Ok(AdminReply::Status(status)) if status.replicas[0].serving).then_some(())
+        // Machines that keep running late hand over no lead, so theirs is taken by an election.
+        for node in [1, 2] {
+            if restarted.elapsed() > Duration::from_secs(15) && leads(node).await {
+                assert!(cluster.local.signal(node, rightlink_local::Signal::Pause));
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                assert!(cluster.local.signal(node, rightlink_local::Signal::Resume));
+            }
+        }
+        leads(0).await.then_some(())
     })
     .await;
     client.admin(&outsider, request).await.unwrap();
