@@ -535,4 +535,6 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [836](836-sealing-after-a-rewind-destroys-the-snapshot.md) | Half a minute after a rewind had stopped for lack of room, its snapshot was lost | fixed |
 | [837](837-snapshot-of-a-dead-group-is-called-closed.md) | A keep or a release called a snapshot closed while its group was down | fixed |
 | [838](838-status-counts-overwrites.md) | `status` counts overwritten records until a slow pass corrects it | open |
+| [839](839-write-beneath-a-cancelled-task.md) | A write beneath a cancelled task can still replace the next one | open |
+| [840](840-python-aborts-beside-a-foreign-thread.md) | Python still aborts at its exit beside a thread that `threading` did not start | open |
 | [841](841-drain-of-a-dead-node-fills-its-disk.md) | The drain of a dead node fills the disk that it shared | open |
