@@ -298,7 +298,7 @@ async fn a_command_is_not_referred_to_a_former_leader_of_the_roster_for_ever() {
     let restarted = std::time::Instant::now();
     eventually("the first machine leads the roster's group again", async || {
         // Machines that keep running late hand over no lead, so theirs is taken by an election.
-        for node in [1, 2] {
+        for node in 1..5 {
             if restarted.elapsed() > Duration::from_secs(15) && leads(node).await {
                 assert!(cluster.local.signal(node, rightlink_local::Signal::Pause));
                 tokio::time::sleep(Duration::from_secs(3)).await;
