@@ -131,6 +131,7 @@ that the work began from.
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside what the hardware allows |
+| [the-time-at-format-10](the-time-at-format-10.md) | The same for `d796e2ab`, and whether its tail was a regression |
 | [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md), [the-target-on-separate-machines](the-target-on-separate-machines.md) | The large runs on separate machines, and where their time went |
 | [returns](returns.md) | Why a machine's return cost more than its death |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
