@@ -49,9 +49,9 @@ A key with no slash is plain text, and --hex gives or prints any bytes.
 
 Exit codes:
   0  done
-  1  not found, or a check failed
+  1  not found, a check failed, or something was left out, which it lists
   2  bad input
-  3  refused or unreachable; nothing was changed
+  3  refused or unreachable; no record was changed
   4  outcome unknown; the change may or may not have been made";
 
 /// An ordered key-value store: one B-link tree, replicated across many machines

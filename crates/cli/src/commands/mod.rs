@@ -107,7 +107,8 @@ pub enum Command {
     /// Open a snapshot and print its id, for `get`, `scan` and `count` to read at with --snapshot
     ///
     /// It has every write that was acknowledged before, and none that begins afterwards. No write waits for it. If a range is
-    /// down, the snapshot lacks it: the id is printed, the range is named, and it exits with 3.
+    /// down, the snapshot lacks it: the id is printed, the range is named, and it exits with 3. It covers every table, unless
+    /// --table, --from or --to is given.
     #[command(after_help = snapshot::EXAMPLE)]
     Snapshot(snapshot::Args),
     /// Print a parcel's scans at every depot, oldest first. It needs `set parcel-index on`
@@ -137,7 +138,7 @@ pub enum Command {
     /// It waits for a range that is down, unless --partial is given.
     ///
     /// --incremental and --follow add links with what has changed since, and `restore --at` goes back to any of them.
-    /// Each increment is read at a snapshot, and so is a consistent point. A cluster with atomic tables gets one at once.
+    /// An increment is a consistent point, unless it says that it is not. A cluster with atomic tables gets one at once.
     Backup(backup::Args),
     /// Fill a cluster of any size from a backup
     ///
@@ -147,7 +148,8 @@ pub enum Command {
     /// Bring back the records that have been deleted since a snapshot
     ///
     /// It first counts what has changed, and asks. It leaves every record that has been written since, unless
-    /// --revert-writes is given, and any key that changes while it runs. If it is interrupted, run it again.
+    /// --revert-writes is given, and any key that changes while it runs. If it is interrupted, run it again,
+    /// with another FILE.
     #[command(after_help = rewind::EXAMPLE)]
     Rewind(rewind::Args),
     /// Stop keeping expired records for a backup that will not be continued
@@ -161,7 +163,7 @@ pub enum Command {
     /// Print who deleted ranges, restored, changed settings or operated the cluster, oldest first
     ///
     /// Each act is recorded before it begins, so one that was then refused or interrupted is listed too. Every machine
-    /// keeps the trail, and one that is up is enough to read it.
+    /// keeps the trail, and one that is up is enough to read it, once that has fetched it after its start.
     Audit(audit::Args),
     /// Verify the whole tree. Exits with 1 if it is unsound, a replica is damaged, or a group is not serving
     ///

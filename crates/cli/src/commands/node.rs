@@ -21,8 +21,8 @@ pub struct Args {
     /// The data directory, which is made if it does not exist
     #[arg(long, value_name = "D", value_parser = settings::directory())]
     dir: PathBuf,
-    /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced ten
-    /// times a second, and is best on another disk [default: ~/.local/state/rightlink]
+    /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced with
+    /// every commit, and is best on another disk [default: ~/.local/state/rightlink]
     #[arg(long, value_name = "D", value_parser = settings::directory())]
     watermark_dir: Option<PathBuf>,
     /// You attest that this machine is never restored from an image or a snapshot that includes its watermark. It then

@@ -27,7 +27,7 @@ pub struct Args {
     /// Look up the parcels of this file too, which has one id on each line. With -, read standard input
     #[arg(long, value_name = "FILE")]
     file: Option<PathBuf>,
-    /// Accept an answer that lacks the scans of so long before, such as 10s. It is cheaper, and needs no other range to be up
+    /// Accept an answer that lacks the scans of so long before, such as 10s. It is cheaper, and other ranges may be down for as long
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     max_staleness: Option<Duration>,
     #[command(flatten)]
