@@ -7,24 +7,28 @@
 //! several milliseconds for a huge one. A filling cache touches a new one many times a second, and every
 //! request would wait. So memory is kept once it has been had, and a thread touches what will be needed next.
 //!
-//! But evicted leaves leave gaps of their own size, and a segment or a burst of the log fits in none. Those take fresh memory,
-//! however far the cache has given way. So a process that nears its bound returns its gaps to the system.
+//! But evicted leaves leave gaps of their own size, and a segment or a burst of the log fits in none. Such *large* blocks have an
+//! arena to themselves, where no leaf can settle in the room that one leaves. So a steady load takes no fresh memory. A process that
+//! nears its bound all the same returns its gaps to the system, and first those between large blocks, which are few.
 
 #![expect(unsafe_code, reason = "the allocator's options and madvise have no safe interface")]
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ffi::c_char;
+use std::ffi::{CString, c_char, c_int, c_uint};
 use std::fs;
+use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
 use tikv_jemalloc_ctl::{epoch, raw, stats};
-use tikv_jemalloc_sys::mallctl;
+use tikv_jemalloc_sys::{
+    MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, MALLOCX_ZERO, dallocx, mallctl, mallocx, rallocx,
+};
 use tikv_jemallocator::Jemalloc;
 
 /// More than a node's memory grows between two looks.
@@ -41,11 +45,59 @@ const PURGE_BEYOND_BYTES: usize = 28 << 20;
 /// A process that is smaller than this is far from any bound, and is spared the cost of asking its heap.
 const SURELY_FITS_BYTES: usize = 128 << 20;
 const HUGE_PAGE: usize = 2 << 20;
+/// The size of a large block. Few leaves reach it.
+const LARGE_BYTES: usize = 512 << 10;
+const MAIN_ARENA: c_uint = 0;
 
 #[global_allocator]
-static ALLOCATOR: Jemalloc = Jemalloc;
+static ALLOCATOR: Heap = Heap;
+/// The arena of the large blocks. It is the main one unless memory is [kept warm](keep_warm).
+static LARGE_ARENA: AtomicU32 = AtomicU32::new(MAIN_ARENA);
 
-/// One heap for blocks of every size, in which any free stretch may be cut, and no spare page beside each leaf.
+/// `jemalloc`, with large blocks set apart. Its own option for that would have every process return each of them to the system.
+struct Heap;
+
+fn flags_for(arena: c_uint, layout: Layout) -> c_int {
+    MALLOCX_ARENA(arena as usize) | MALLOCX_ALIGN(layout.align()) | MALLOCX_TCACHE_NONE
+}
+
+fn large_flags(layout: Layout) -> c_int {
+    flags_for(LARGE_ARENA.load(Ordering::Acquire), layout)
+}
+
+// SAFETY: every block is `jemalloc`'s, of the size and alignment that were asked for, and that frees a block of any arena.
+unsafe impl GlobalAlloc for Heap {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        match layout.size() {
+            ..LARGE_BYTES => unsafe { Jemalloc.alloc(layout) },
+            size => unsafe { mallocx(size, large_flags(layout)).cast() },
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        match layout.size() {
+            ..LARGE_BYTES => unsafe { Jemalloc.alloc_zeroed(layout) },
+            size => unsafe { mallocx(size, large_flags(layout) | MALLOCX_ZERO).cast() },
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        match size {
+            ..LARGE_BYTES => unsafe { Jemalloc.realloc(block, layout, size) },
+            _ => unsafe { rallocx(block.cast(), size, large_flags(layout)).cast() },
+        }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(block, layout) }
+    }
+}
+
+/// One heap for all threads, in which any free stretch may be cut, and no spare page beside each leaf.
 #[used]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 // SAFETY: the pointer is to a constant.
@@ -69,16 +121,28 @@ pub fn keep_small(usual_bytes: usize) {
 /// Memory is touched ahead only until the process holds `usual_bytes`. In a heap that is full of gaps, the probe alone
 /// would make it grow.
 pub fn keep_warm(usual_bytes: usize) {
-    // SAFETY: the setting is an `ssize_t`, and -1 is never.
-    let _ = unsafe { raw::write(b"arena.0.dirty_decay_ms\0", -1isize) };
+    // SAFETY: the answer is an `unsigned`.
+    let large_arena = unsafe { raw::read(b"arenas.create\0") }.unwrap_or(MAIN_ARENA);
+    for arena in [MAIN_ARENA, large_arena] {
+        // SAFETY: the setting is an `ssize_t`, and -1 is never.
+        let _ = unsafe { raw::write(setting(arena, "dirty_decay_ms").as_bytes_with_nul(), -1isize) };
+    }
+    LARGE_ARENA.store(large_arena, Ordering::Release);
     // The first requests come sooner than the thread below would be ready for them.
-    warm_next();
+    let [mut main, mut large] = [MAIN_ARENA, large_arena].map(|arena| Warmer { arena, warm: 0..0 });
+    main.warm_next();
     // A node works without this thread, only less evenly.
     let _ = thread::Builder::new().name("memory".into()).spawn(move || {
         let mut watcher = Watcher::new(usual_bytes);
         loop {
             if Instant::now() >= watcher.look_at && watcher.gauge.peak + PROBE_BYTES <= usual_bytes {
-                warm_next();
+                main.warm_next();
+                // This also keeps the cache from taking all the room before the first segment needs some.
+                if watcher.gauge.peak >= SURELY_FITS_BYTES
+                    && watcher.gauge.peak + 2 * PROBE_BYTES <= usual_bytes
+                {
+                    large.warm_next();
+                }
             }
             watcher.poll();
             thread::sleep(watcher.glance_at.saturating_duration_since(Instant::now()));
@@ -99,10 +163,27 @@ fn resident_bytes() -> Option<usize> {
     Some(pages * page_size())
 }
 
-/// Returns all of the heap's free pages to the system.
-fn purge() {
-    // SAFETY: this command neither reads nor writes a value.
-    unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+fn setting(arena: c_uint, name: &str) -> CString {
+    CString::new(format!("arena.{arena}.{name}")).expect("no name has a zero byte")
+}
+
+/// Returns free pages to the system, and the main arena's only if the process would still take over `most_bytes`. That has thousands
+/// of gaps, so its purge takes a quarter of a second, in which every new leaf has to fault its pages in.
+fn purge(most_bytes: usize) {
+    for arena in [LARGE_ARENA.load(Ordering::Acquire), MAIN_ARENA] {
+        let began = Instant::now();
+        // SAFETY: this command neither reads nor writes a value.
+        unsafe { mallctl(setting(arena, "purge").as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+        tracing::debug!(
+            event = "heap_purge",
+            arena,
+            ms = began.elapsed().as_millis(),
+            "free memory was given back"
+        );
+        if arena == MAIN_ARENA || resident_bytes().is_some_and(|resident| resident <= most_bytes) {
+            return;
+        }
+    }
 }
 
 /// The pages of the heap that hold a block.
@@ -133,7 +214,7 @@ impl Watcher {
         }
         let resident = resident_bytes().unwrap_or(0);
         if resident > self.usual_bytes.saturating_add(PURGE_BEYOND_BYTES) {
-            purge();
+            purge(self.usual_bytes + PURGE_BEYOND_BYTES * 3 / 4);
         }
         let has_grown = resident >= std::mem::replace(&mut self.resident_bytes, resident) + HUGE_PAGE;
         if has_grown || now >= self.look_at {
@@ -177,22 +258,32 @@ impl Gauge {
     }
 }
 
-/// Asks the allocator where it would go next, and gives the room back at once so that it does go there.
-fn warm_next() {
-    let layout = Layout::new::<[u8; PROBE_BYTES]>();
-    // SAFETY: the block is freed once, as it was made. Advice changes no byte, whoever has been given the range
-    // since, and only fails where nothing is mapped.
-    unsafe {
-        let probe = std::hint::black_box(ALLOCATOR.alloc(layout));
+/// Touches the memory that an arena will use next.
+struct Warmer {
+    arena: c_uint,
+    /// The addresses that it touched last.
+    warm: Range<usize>,
+}
+
+impl Warmer {
+    /// Asks the allocator where it would go next, and gives the room back at once so that it does go there.
+    fn warm_next(&mut self) {
+        // SAFETY: the size is not zero.
+        let probe = unsafe { mallocx(PROBE_BYTES, flags_for(self.arena, Layout::new::<u8>())) };
         if probe.is_null() {
             return;
         }
-        ALLOCATOR.dealloc(probe, layout);
+        // SAFETY: the block is freed once, as it was made.
+        unsafe { dallocx(probe, MALLOCX_TCACHE_NONE) };
+        let next = probe.addr()..probe.addr() + PROBE_BYTES;
+        if std::mem::replace(&mut self.warm, next.clone()) == next {
+            return;
+        }
         for (advice, unit) in [(Advice::LinuxHugepage, HUGE_PAGE), (Advice::LinuxPopulateWrite, page_size())]
         {
-            let (start, end) =
-                (probe.addr() / unit * unit, (probe.addr() + PROBE_BYTES).next_multiple_of(unit));
-            let _ = madvise(std::ptr::without_provenance_mut(start), end - start, advice);
+            let (start, end) = (next.start / unit * unit, next.end.next_multiple_of(unit));
+            // SAFETY: advice changes no byte, whoever has been given the range since, and only fails where nothing is mapped.
+            let _ = unsafe { madvise(std::ptr::without_provenance_mut(start), end - start, advice) };
         }
     }
 }
@@ -246,5 +337,18 @@ mod tests {
         });
         assert!(is_within_bound);
         drop(std::hint::black_box((leaves, segments)));
+    }
+
+    #[test]
+    fn leaves_do_not_settle_in_the_room_that_a_segment_has_left() {
+        if !is_alone() {
+            return;
+        }
+        keep_warm(0);
+        let block = |len: usize| std::hint::black_box(vec![1u8; len]);
+        let segments = Vec::from_iter((0..32).map(|_| block(2 << 20)));
+        let rooms = Vec::from_iter(segments.into_iter().map(|segment| segment.as_ptr_range()));
+        let leaves = Vec::from_iter((0..2048).map(|_| block(32 << 10)));
+        assert!(!leaves.iter().any(|leaf| rooms.iter().any(|room| room.contains(&leaf.as_ptr()))));
     }
 }
