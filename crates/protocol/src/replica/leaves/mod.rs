@@ -1,5 +1,6 @@
 //! Scrubbing, repairing, recounting and compacting leaves.
 
+mod activity;
 pub(crate) mod compaction;
 pub(crate) mod history_room;
 pub(super) mod past_sweep;

@@ -6,16 +6,21 @@
 use rightlink_tree::{Fences, Key, Level, Point};
 use rightlink_wire::{INDEX_START, TABLES_START, index_keys};
 
+use super::activity::Activity;
 use super::compaction::LeafCompactor;
 use crate::env::{Env, Storage};
 use crate::persist::Unread;
 use crate::state::{GroupState, Leaf, Node, Nodes};
 use crate::{Index, Time};
 
-/// Clients' reads queue behind these, so a replica at work reads a quarter as fast as the scrub does.
+/// Clients' reads queue behind these, so a replica at work reads slowly.
 const BYTES_A_BUSY_TICK: usize = 16 << 10;
 const BYTES_AN_IDLE_TICK: usize = 512 << 10;
-const LOOKS_A_TICK: usize = 4096;
+/// At work it reads so many times more slowly still for the sake of a few records. One late upload has a whole segment read.
+const SLIGHT_CHANGE_FACTOR: usize = 8;
+/// Each look waits for memory, and requests wait meanwhile.
+const LOOKS_A_BUSY_TICK: usize = 256;
+const LOOKS_AN_IDLE_TICK: usize = 4096;
 /// The parcel index may share a leaf with records at each of these.
 const INDEX_ENDS: [&[u8]; 2] = [INDEX_START, TABLES_START];
 
@@ -30,8 +35,9 @@ pub struct Recount {
     reading: Vec<Key>,
     /// Bytes that were asked for and that no tick has paid for yet.
     owed_bytes: usize,
-    /// The machine's requests and the group's last change, as of the last tick.
-    activity: (u64, Index),
+    /// What it adds to those while it is at work.
+    surcharge_bytes: usize,
+    activity: Activity,
     /// For the leaf across each of the [`INDEX_ENDS`], how many keys it has from there on, and its last change.
     shared_leaves: [(usize, Index); 2],
 }
@@ -42,10 +48,12 @@ impl Recount {
             self.count_shared_leaves(&state.nodes, &mut env.storage);
         }
         let nodes = &mut state.nodes;
-        let activity = (env.counters.reads + env.counters.writes, nodes.edited_at());
-        let is_idle = std::mem::replace(&mut self.activity, activity) == activity;
+        let is_idle = self.activity.was_idle(nodes, env);
         let allowance = if is_idle { BYTES_AN_IDLE_TICK } else { BYTES_A_BUSY_TICK };
-        self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
+        self.surcharge_bytes = if is_idle { 0 } else { self.surcharge_bytes.saturating_sub(allowance) };
+        if self.surcharge_bytes == 0 {
+            self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
+        }
         self.reading.retain(|low| {
             matches!(recount(low, nodes, compactor, &mut env.storage), Err(Unread::Reading(_)))
         });
@@ -54,7 +62,8 @@ impl Recount {
             self.pass = (env.now >= rest_until).then(|| (nodes.edited_at(), Key::first()));
         }
         if self.reading.is_empty() {
-            self.ask_for_more(allowance, nodes, env);
+            let most_looks = if is_idle { LOOKS_AN_IDLE_TICK } else { LOOKS_A_BUSY_TICK };
+            self.ask_for_more(allowance, most_looks, nodes, env);
         }
     }
 
@@ -72,11 +81,11 @@ impl Recount {
         if state.ledger.ext.indexed.build.is_on() { entries } else { 0 }
     }
 
-    fn ask_for_more(&mut self, allowance: usize, nodes: &Nodes, env: &mut Env) {
+    fn ask_for_more(&mut self, allowance: usize, most_looks: usize, nodes: &Nodes, env: &mut Env) {
         let Some((mut up_to, from)) = self.pass.take() else { return };
         env.hasten_background_work();
         for (looks, node) in nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate() {
-            if looks >= LOOKS_A_TICK || self.owed_bytes >= allowance {
+            if looks >= most_looks || self.owed_bytes >= allowance {
                 self.pass = Some((up_to, node.fences().low.clone()));
                 return;
             }
@@ -89,6 +98,9 @@ impl Recount {
                 Some(leaf) => {
                     _ = env.storage.pages.request_in_background(leaf.pages());
                     self.owed_bytes += leaf.size().bytes.max(BYTES_A_BUSY_TICK);
+                    if leaf.is_slightly_changed() {
+                        self.surcharge_bytes += (SLIGHT_CHANGE_FACTOR - 1) * leaf.size().bytes;
+                    }
                     self.reading.push(node.fences().low.clone());
                 }
                 None => {}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level};
 
+use super::activity::Activity;
 use super::repair::{MEND_BYTES_A_TICK, MENDS_A_TICK};
 use crate::Time;
 use crate::env::{Env, Network};
@@ -14,6 +15,10 @@ use crate::storage::PageId;
 /// At twenty ticks a second, the scrub reads a month's 83 GB of one group in 18 hours.
 const SCRUBS_A_TICK: usize = 8;
 const SCRUB_BYTES_A_TICK: usize = 64 << 10;
+/// A smaller group that is at work takes up to as long, but reads at least this much. At full pace, the replicas of a large
+/// cluster would read several times as much as its clients do.
+const LEAST_BYTES_A_TICK: usize = 4 << 10;
+const TICKS_A_PASS: usize = 18 * 60 * 60 * 20;
 /// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
 /// pace with the mending, in leaves and in bytes.
 const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
@@ -29,6 +34,7 @@ pub struct Scrub {
     reading: Option<(Fences, PageId)>,
     /// Bytes that were read and that no tick has paid for yet. One large node is followed by several idle ticks.
     owed_bytes: usize,
+    activity: Activity,
     began: Option<Time>,
     rest_until: Time,
     /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
@@ -54,13 +60,19 @@ impl Scrub {
         } else if env.is_crowded && self.rest_until == Time::ZERO {
             self.rest_until = env.now + shortest_rest(env);
         }
+        let allowance = match self.activity.was_idle(&core.state.nodes, env) || self.is_hurried {
+            true => SCRUB_BYTES_A_TICK,
+            false => {
+                (core.state.nodes.total().bytes / TICKS_A_PASS).clamp(LEAST_BYTES_A_TICK, SCRUB_BYTES_A_TICK)
+            }
+        };
         // Clients' reads queue behind these, so a slow disk sets the pace.
         if self.reading.as_ref().is_some_and(|(_, last)| env.storage.pages.is_still(Unread::Reading(*last))) {
             return None;
         }
         let verified = self.reading.take().map(|(keys, _)| keys);
-        self.owed_bytes = self.owed_bytes.saturating_sub(SCRUB_BYTES_A_TICK);
-        let is_due = env.now >= self.rest_until && (self.is_hurried || self.owed_bytes < SCRUB_BYTES_A_TICK);
+        self.owed_bytes = self.owed_bytes.saturating_sub(allowance);
+        let is_due = env.now >= self.rest_until && (self.is_hurried || self.owed_bytes < allowance);
         if is_due || self.is_alarmed {
             self.read_on(core, env);
         }
