@@ -1,42 +1,32 @@
-//! The nodes that one group is home to, and the indexes that say which of them need attention.
+//! The nodes that one group is home to: finding them, and changing them.
+
+mod fetch;
+mod indexes;
+mod unsaved;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Point, RangeSet};
 
-use super::leaf::FirstRows;
+use self::indexes::{Entry, Indexes};
 use super::level::{LevelNodes, Slot};
-use super::redo::RedoLog;
 use super::view::{View, Views};
 use crate::base::coverage::Coverage;
-use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::state::{Body, Leaf, Node, Past, Size, Span};
-use crate::storage::segment::{PagePart, ReadAhead, Share};
+use crate::storage::segment::PagePart;
 use crate::{Index, Moment, Moments};
-
-/// An interior node is sparse when it is down to this part of the fan-out, or to one child.
-const SPARSE_DIVISOR: usize = 16;
 
 /// Bounds the work of one poll after a restart or a snapshot, when all of a group's runs are announced at once.
 const NEWS_PER_POLL: usize = 256;
-
-/// The most that a scan has read of a segment before it comes to it.
-const SCAN_AHEAD_BYTES: usize = 256 << 10;
-
-/// No segment is sealed with more than half of this. So a larger one is crowded, even if a restart has forgotten its late records.
-const GIANT_SEGMENT_BYTES: usize = 4 << 20;
 
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
 
 /// How far a node is beyond its limit: the number of times that it has doubled since. The fullest come first.
 pub type Excess = Reverse<u8>;
-
-/// A node, and some of its records with their fences once they have been read.
-type FetchedPart<'a> = Option<(&'a Node, Result<(&'a Fences, &'a Arc<Records>), Unread>)>;
 
 pub struct Nodes {
     group: GroupId,
@@ -62,79 +52,14 @@ pub struct Nodes {
     pub is_memory_short: bool,
 }
 
-struct Indexes {
-    leaf_limits: LeafLimits,
-    fanout: usize,
-    total: Size,
-    /// The part of those records that is in leaves which begin in the parcel index's range.
-    in_index_range: usize,
-    segments: usize,
-    /// The leaves in segments, beyond one in each.
-    further_leaves: usize,
-    metadata_bytes: usize,
-    upper_bytes: usize,
-    with_most_pages: usize,
-    deferred_bytes: usize,
-    overfull: BTreeSet<(Excess, NodeKey)>,
-    sparse: BTreeSet<NodeKey>,
-    crowded: BTreeSet<NodeKey>,
-    with_duties: BTreeSet<NodeKey>,
-    with_past: BTreeSet<NodeKey>,
-    edited_at: Index,
-    /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
-    unsaved: VecDeque<(NodeKey, Index)>,
-    redo: RedoLog,
-}
-
-/// What the indexes know of one node.
-#[derive(Clone, Copy, Default)]
-struct Entry {
-    size: Size,
-    further_leaves: usize,
-    metadata_bytes: usize,
-    upper_bytes: usize,
-    has_most_pages: bool,
-    deferred_bytes: usize,
-    needs: Needs,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Needs {
-    overfull: Option<Excess>,
-    sparse: bool,
-    crowded: bool,
-    has_duties: bool,
-    has_past: bool,
-}
-
 impl Nodes {
     pub fn new(group: GroupId, settings: &Settings) -> Nodes {
-        let index = Indexes {
-            leaf_limits: settings.leaf_limits(),
-            fanout: settings.fanout as usize,
-            total: Size::default(),
-            in_index_range: 0,
-            segments: 0,
-            further_leaves: 0,
-            metadata_bytes: 0,
-            upper_bytes: 0,
-            with_most_pages: 0,
-            deferred_bytes: 0,
-            overfull: BTreeSet::new(),
-            sparse: BTreeSet::new(),
-            crowded: BTreeSet::new(),
-            with_duties: BTreeSet::new(),
-            with_past: BTreeSet::new(),
-            edited_at: Index::default(),
-            unsaved: VecDeque::new(),
-            redo: RedoLog::default(),
-        };
         Nodes {
             group,
             levels: Vec::new(),
             extents: Vec::new(),
             coverage: Coverage::default(),
-            index,
+            index: Indexes::new(settings),
             views: Views::default(),
             news: Vec::new(),
             to_lay_out: Vec::new(),
@@ -416,211 +341,14 @@ impl Nodes {
         }
     }
 
-    /// The leaf at `point`, even if it is leaving, and its records once they have been read.
-    pub fn fetch(
-        &mut self,
-        point: Point<'_>,
-        pages: &mut Pages,
-        cache: &mut Cache,
-    ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
-        let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
-        let fetched = self.index.fetch(self.group, node, pages, cache);
-        let image = node.leaf().and_then(Leaf::image);
-        Some((node, fetched.map(|()| image.expect("just fetched"))))
-    }
-
-    /// Does as [`Nodes::fetch`], but reads only one leaf of a segment, and returns the fences of what it has read. The disk
-    /// also reads ahead for a scan of so many `rows`, `until` the key at which that ends.
-    #[inline]
-    pub fn fetch_part(
-        &mut self,
-        point: Point<'_>,
-        rows: usize,
-        until: Option<&[u8]>,
-        pages: &mut Pages,
-        cache: &mut Cache,
-    ) -> FetchedPart<'_> {
-        self.fetch_part_or_excerpt(point, rows, until, false, pages, cache)
-    }
-
-    /// Does the same, but if it `may_excerpt`, the part may have only those rows and begin at `point`. That is far cheaper for a
-    /// cold leaf. Such a part is at hand only until the end of the poll.
-    #[inline]
-    pub fn fetch_part_or_excerpt(
-        &mut self,
-        point: Point<'_>,
-        rows: usize,
-        until: Option<&[u8]>,
-        may_excerpt: bool,
-        pages: &mut Pages,
-        cache: &mut Cache,
-    ) -> FetchedPart<'_> {
-        let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
-        if let (true, Point::At(from)) = (may_excerpt && node.leaf_mut().image().is_none(), point) {
-            let rows = FirstRows { from, count: rows, until };
-            let excerpt = |node: &mut Node| match &mut node.body {
-                Body::Leaf(leaf) => leaf.excerpt_for_rows(&node.header.fences, rows, pages, cache),
-                Body::Interior(_) => None,
-            };
-            if let Some(read) = self.index.track(node, excerpt) {
-                let read = read.map(|part| self.opened = part);
-                return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
-            }
-        }
-        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_read_by_parts(pages))
-        {
-            let Size { records, bytes } = leaf.size();
-            let share = Share { records: rows.min(records * SCAN_AHEAD_BYTES / bytes.max(1)), of: records };
-            let ahead = ReadAhead { share, until };
-            let read =
-                leaf.read_part(node.fences(), point, ahead, pages, cache).map(|part| self.opened = part);
-            return Some((node, read.map(|()| (&self.opened.fences, &self.opened.records))));
-        }
-        let fetched = self.index.fetch(self.group, node, pages, cache);
-        let image = node.leaf().and_then(Leaf::image);
-        Some((node, fetched.map(|()| (node.fences(), image.expect("just fetched")))))
-    }
-
-    /// Does as [`Nodes::fetch`] for the sake of one key. What the records hold for any other key is undefined. They may be
-    /// an excerpt, which is at hand only until the end of the poll.
-    #[inline]
-    pub fn fetch_key(
-        &mut self,
-        key: &[u8],
-        pages: &mut Pages,
-        cache: &mut Cache,
-    ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
-        let node = &mut covering_slot(&mut self.levels, Level::LEAF, Point::At(key))?.node;
-        if node.leaf_mut().image().is_none()
-            && let Some(read) =
-                self.index.track(node, |node| node.leaf_mut().excerpt_for_key(key, pages, cache))
-        {
-            let read = read.map(|records| self.opened.records = records);
-            return Some((node, read.map(|()| &self.opened.records)));
-        }
-        if let Some(leaf) = node.leaf().filter(|leaf| leaf.image().is_none() && node.is_read_by_parts(pages))
-        {
-            let read = leaf.read_key(key, pages, cache).map(|records| self.opened.records = records);
-            return Some((node, read.map(|()| &self.opened.records)));
-        }
-        let fetched = self.index.fetch(self.group, node, pages, cache);
-        let image = node.leaf().and_then(Leaf::image);
-        Some((node, fetched.map(|()| image.expect("just fetched"))))
-    }
-
-    /// Writes the segment at `point` again, or only its late records if that will do. What it reads does not enter the cache.
-    pub fn tidy_segment(&mut self, point: Point<'_>, pages: &mut Pages) -> Result<(), Unread> {
-        let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) else { return Ok(()) };
-        let (sealed, changed_at) = (slot.node.ext.sealed, slot.node.changed_at);
-        self.index.track(&mut slot.node, |node| node.leaf_mut().tidy_segment(sealed, changed_at, pages))?;
-        self.index.mark_unsaved(slot);
-        self.index.track(&mut slot.node, |node| {
-            node.save_leaf(pages);
-            node.leaf_mut().drop_image(pages.keeps_uppers);
-        });
-        Ok(())
-    }
-
     /// Takes the low keys of the segments that have come to [await their layout](Node::awaits_layout).
     pub fn take_new_segments(&mut self) -> Vec<Key> {
         std::mem::take(&mut self.to_lay_out)
     }
 
-    /// See [`LevelNodes::expect`].
-    pub fn prefetch<'a>(&mut self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
-        if let Some(leaves) = self.levels.first_mut() {
-            leaves.expect(visits);
-        }
-    }
-
     /// The latest log entry that changed a node.
     pub fn edited_at(&self) -> Index {
         self.index.edited_at
-    }
-
-    /// See [`Leaf::evict`].
-    pub fn evict(&mut self, low: &Key, keeps_upper: bool) -> Option<usize> {
-        let node = &mut self.levels.first_mut()?.slots.get_mut(low)?.node;
-        self.index.track(node, |node| node.leaf_mut().evict(keeps_upper))
-    }
-
-    /// Has at most so many leaves `from` a key on drop the upper pages that they keep, and returns where to go on.
-    pub fn forget_uppers(&mut self, from: &Key, most: usize) -> Key {
-        let mut leaves = self.overlapping(Level::LEAF, &Fences::new(from, None));
-        let keeping =
-            leaves.by_ref().take(most).filter(|node| node.leaf().is_some_and(|leaf| leaf.upper_bytes() > 0));
-        let lows = Vec::from_iter(keeping.map(|node| node.fences().low.clone()));
-        let next = leaves.next().map_or_else(Key::first, |node| node.fences().low.clone());
-        drop(leaves);
-        for low in lows {
-            let node = &mut self.levels[0].slots.get_mut(&low).expect("it was just seen").node;
-            self.index.track(node, |node| node.leaf_mut().forget_upper_unless_kept(false));
-        }
-        next
-    }
-
-    /// Visits each node that changed since it was last visited, with `None` for one that was removed.
-    pub fn take_unsaved(&mut self, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
-        while let Some((key, _)) = self.index.unsaved.pop_front() {
-            self.visit_if_unsaved(&key, &mut visit);
-        }
-    }
-
-    /// The same, for at most `most` of those that the last `entries` log entries have left alone.
-    pub fn take_quiet(
-        &mut self,
-        entries: u64,
-        most: usize,
-        is_wanted: impl Fn(&Node) -> bool,
-        mut visit: impl FnMut(&NodeKey, Option<&mut Node>),
-    ) {
-        let Some(horizon) = self.index.edited_at.0.checked_sub(entries).map(Index) else { return };
-        for _ in 0..most {
-            if self.index.unsaved.front().is_none_or(|(_, since)| *since > horizon) {
-                break;
-            }
-            let (key, _) = self.index.unsaved.pop_front().expect("just seen");
-            if self.get(&key).is_none_or(|node| node.changed_at <= horizon && is_wanted(node)) {
-                self.visit_if_unsaved(&key, &mut visit);
-            } else {
-                self.index.note_unsaved(key);
-            }
-        }
-    }
-
-    /// A node that was replaced is in the queue twice.
-    fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
-        match self.levels[key.0.index()].slots.get_mut(&key.1) {
-            Some(slot) if !slot.node.is_unsaved => {}
-            Some(slot) => self.index.save(slot, |node| visit(key, Some(node))),
-            None => visit(key, None),
-        }
-    }
-
-    /// Visits at most so many of the deferred leaves that the redo log's pass has yet to save.
-    pub fn take_deferred(&mut self, most: usize, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
-        for _ in 0..most {
-            let Some(low) = self.index.redo.next_due().cloned() else { return };
-            let slot = self.levels[0].slots.get_mut(&low).expect("a leaf that is removed is released");
-            self.index.save(slot, |node| visit(&(Level::LEAF, low), Some(node)));
-        }
-    }
-
-    pub fn redo(&self) -> &RedoLog {
-        &self.index.redo
-    }
-
-    pub fn redo_mut(&mut self) -> &mut RedoLog {
-        &mut self.index.redo
-    }
-
-    /// Returns the memory that saving the deferred leaves would free.
-    pub fn deferred_bytes(&self) -> usize {
-        self.index.deferred_bytes
-    }
-
-    pub fn unsaved_count(&self) -> usize {
-        self.index.unsaved.len()
     }
 
     /// Keeps a fact for this machine's copies. A group announces its own interior nodes too, so they become known even
@@ -696,132 +424,4 @@ impl Opened<'_> {
 #[inline]
 fn covering_slot<'a>(levels: &'a mut [LevelNodes], level: Level, point: Point<'_>) -> Option<&'a mut Slot> {
     levels.get_mut(level.index())?.covering(point)
-}
-
-impl Indexes {
-    /// Brings all of a leaf or a segment into memory and the cache.
-    #[inline]
-    fn fetch(
-        &mut self,
-        group: GroupId,
-        node: &mut Node,
-        pages: &mut Pages,
-        cache: &mut Cache,
-    ) -> Result<(), Unread> {
-        let mut fetch = |node: &mut Node| node.leaf_mut().fetch(pages).map(drop);
-        // Only reading a leaf from disk can correct its size.
-        let is_in_memory = node.leaf_mut().image().is_some();
-        let fetched = if is_in_memory { fetch(node) } else { self.track(node, fetch) };
-        if let Some(memory) = node.leaf_mut().offer_to_cache() {
-            cache.admit(group, node.fences().low.clone(), memory);
-        }
-        fetched
-    }
-
-    #[inline(always)]
-    fn entry(&self, node: &Node) -> Entry {
-        let has_past = node.ext.past.is_kept();
-        if node.leaving {
-            return Entry { needs: Needs { has_past, ..Needs::default() }, ..Entry::default() };
-        }
-        let size = node.leaf().map(Leaf::size).unwrap_or_default();
-        let overfull = match &node.body {
-            Body::Leaf(leaf) => self.excess(size).filter(|_| !node.is_segment() || leaf.is_sealed_in_vain()),
-            // It needs no read, so it waits for no leaf.
-            Body::Interior(children) => (children.len() > self.fanout).then_some(Reverse(u8::MAX)),
-        };
-        let sparse = match &node.body {
-            Body::Leaf(_) => size.records == 0 && !node.ext.past.has_layers(),
-            Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
-        } && !node.fences().low.is_empty();
-        let crowded = node.is_segment()
-            && (size.bytes > GIANT_SEGMENT_BYTES || node.leaf().is_some_and(Leaf::is_crowded));
-        let needs = Needs { overfull, sparse, crowded, has_duties: node.duties.any(), has_past };
-        let further_leaves = node.further_leaves(size, self.leaf_limits);
-        let upper_bytes = node.leaf().map_or(0, Leaf::upper_bytes);
-        let has_most_pages = node.leaf().is_some_and(Leaf::has_most_pages);
-        let deferred_bytes = node.leaf().filter(|_| node.is_deferred).map_or(0, Leaf::unsaved_bytes);
-        Entry {
-            size,
-            further_leaves,
-            metadata_bytes: node.metadata_bytes(),
-            upper_bytes,
-            has_most_pages,
-            deferred_bytes,
-            needs,
-        }
-    }
-
-    #[inline(always)]
-    fn excess(&self, Size { records, bytes }: Size) -> Option<Excess> {
-        let limits = self.leaf_limits;
-        let times = || (records / limits.records.max(1)).max(bytes / limits.bytes.max(1));
-        limits.exceeded_by(records, bytes).then(|| Reverse(times().ilog2() as u8))
-    }
-
-    fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
-        let before = self.entry(node);
-        let result = change(node);
-        self.update(node, before, self.entry(node));
-        result
-    }
-
-    #[inline(always)]
-    fn update(&mut self, node: &Node, before: Entry, after: Entry) {
-        self.total.records = self.total.records + after.size.records - before.size.records;
-        self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
-        if rightlink_wire::is_index_key(&node.fences().low) {
-            self.in_index_range = self.in_index_range + after.size.records - before.size.records;
-        }
-        self.further_leaves = self.further_leaves + after.further_leaves - before.further_leaves;
-        self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
-        self.upper_bytes = self.upper_bytes + after.upper_bytes - before.upper_bytes;
-        self.with_most_pages =
-            self.with_most_pages + usize::from(after.has_most_pages) - usize::from(before.has_most_pages);
-        self.deferred_bytes = self.deferred_bytes + after.deferred_bytes - before.deferred_bytes;
-        if before.needs != after.needs {
-            self.reindex(node, before.needs, after.needs);
-        }
-    }
-
-    fn reindex(&mut self, node: &Node, before: Needs, after: Needs) {
-        if before.overfull != after.overfull {
-            assert!(before.overfull.is_none_or(|excess| self.overfull.remove(&(excess, node.key()))));
-            assert!(after.overfull.is_none_or(|excess| self.overfull.insert((excess, node.key()))));
-        }
-        let sets = [
-            (&mut self.sparse, before.sparse, after.sparse),
-            (&mut self.crowded, before.crowded, after.crowded),
-            (&mut self.with_duties, before.has_duties, after.has_duties),
-            (&mut self.with_past, before.has_past, after.has_past),
-        ];
-        for (set, was, is) in sets {
-            match (was, is) {
-                (false, true) => assert!(set.insert(node.key())),
-                (true, false) => assert!(set.remove(&node.key())),
-                _ => {}
-            }
-        }
-    }
-
-    fn save(&mut self, slot: &mut Slot, save: impl FnOnce(&mut Node)) {
-        if slot.node.is_deferred {
-            self.redo.release(&slot.node.fences().low);
-        }
-        // Saving a segment may show that it is crowded.
-        self.track(&mut slot.node, |node| {
-            (node.is_unsaved, node.is_deferred) = (false, false);
-            save(node)
-        });
-    }
-
-    fn mark_unsaved(&mut self, slot: &mut Slot) {
-        if !std::mem::replace(&mut slot.node.is_unsaved, true) {
-            self.note_unsaved(slot.node.key());
-        }
-    }
-
-    fn note_unsaved(&mut self, key: NodeKey) {
-        self.unsaved.push_back((key, self.edited_at));
-    }
 }
