@@ -207,7 +207,7 @@ pub enum DiskRequest {
     ReadInBackground(PageId),
     /// Reads only some leaves of a segment. Any other page may come whole.
     ReadParts(PageId, Vec<PartRequest>),
-    /// Reads only a few records at each of some keys.
+    /// Reads only a few records at each of some keys. No write may free the page until this is answered.
     ReadExcerpts(PageId, Vec<Excerpt>),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),

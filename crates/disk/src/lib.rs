@@ -43,7 +43,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 
 use rightlink_protocol::Format;
-use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, Excerpt, FileTrouble, PageId, Recovered};
 
 use crate::context::Context;
 pub use crate::error::DiskError;
@@ -177,7 +177,7 @@ impl Disk {
     }
 
     /// Returns how much of the disk a page takes, once it is stored. Never waits for the device.
-    pub fn page_bytes(&self, id: rightlink_protocol::storage::PageId) -> Option<u64> {
+    pub fn page_bytes(&self, id: PageId) -> Option<u64> {
         self.readers.page_bytes(id)
     }
 
@@ -190,6 +190,10 @@ impl Disk {
     /// bytes. At first it keeps none.
     pub fn allow_directories(&self, bytes: usize) {
         self.readers.allow_heads(bytes);
+    }
+
+    pub fn batch(&self) -> Batch<'_> {
+        Batch { disk: self, excerpts: Vec::new() }
     }
 
     /// Never blocks. So the queues are bounded by the caller, who knows how much is still unreported.
@@ -215,12 +219,35 @@ impl Disk {
                 self.readers.submit(page, Source::Cache, Wanted::Parts(parts))
             }
             DiskRequest::ReadExcerpts(page, excerpts) => {
-                self.readers.submit(page, Source::Cache, Wanted::Excerpts(excerpts))
+                self.readers.submit_excerpts([(page, excerpts)].into_iter())
             }
             DiskRequest::Scrub(page) => self.readers.submit(page, Source::Device, Wanted::Checksums),
             DiskRequest::Verify(page) => self.readers.submit(page, Source::Device, Wanted::AllInBackground),
             DiskRequest::Wipe(number) => drop(self.store.send(Job::Wipe(number))),
             DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
+        }
+    }
+}
+
+/// Requests of one turn. Their excerpts go to the readers together when this is dropped.
+pub struct Batch<'a> {
+    disk: &'a Disk,
+    excerpts: Vec<(PageId, Vec<Excerpt>)>,
+}
+
+impl Batch<'_> {
+    pub fn submit(&mut self, request: DiskRequest) {
+        match request {
+            DiskRequest::ReadExcerpts(page, excerpts) => self.excerpts.push((page, excerpts)),
+            request => self.disk.submit(request),
+        }
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        if !self.excerpts.is_empty() {
+            self.disk.readers.submit_excerpts(self.excerpts.drain(..));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Reading many pages only to report on their contents, as `check` does with every cold leaf.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use rightlink_protocol::storage::{Digest, PageId, Stack};
 use rightlink_tree::Records;
@@ -15,11 +15,7 @@ use crate::space::Place;
 const MAX_GAP_BYTES: u64 = 16 << 10;
 const MAX_READ_BYTES: u64 = 1 << 20;
 
-pub(super) fn read(
-    nodes: &[Stack<PageId>],
-    directory: &Mutex<Directory>,
-    file: &DataFile,
-) -> Vec<Option<Digest>> {
+pub(super) fn read(nodes: &[Stack<PageId>], directory: &Directory, file: &DataFile) -> Vec<Option<Digest>> {
     let pages = read_pages(nodes.iter().flat_map(|node| &node.pages).map(|&(id, _)| id), directory, file);
     let digest =
         |node: &Stack<PageId>| Some(Digest::of(&node.try_map(|id| pages.get(id).cloned())?.combine()));
@@ -30,10 +26,10 @@ pub(super) fn read(
 /// one that was written over would fail its checksum.
 fn read_pages(
     ids: impl Iterator<Item = PageId>,
-    directory: &Mutex<Directory>,
+    directory: &Directory,
     file: &DataFile,
 ) -> BTreeMap<PageId, Arc<Records>> {
-    let find = |id| Some((id, directory.lock().unwrap().find(id)?.0.place));
+    let find = |id| Some((id, directory.find(id)?.0.place));
     let mut places: Vec<(PageId, Place)> = ids.filter_map(find).collect();
     places.sort_unstable_by_key(|(_, place)| place.extent.offset);
     places.dedup();

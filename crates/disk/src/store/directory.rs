@@ -3,7 +3,7 @@
 //! As far as there is room, so is the *head* of each page that [has a directory](super::segment) of its own.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rightlink_protocol::storage::PageId;
 
@@ -12,7 +12,10 @@ use crate::space::{Extent, Place};
 /// What a head takes besides its bytes.
 const HEAD_BYTES: usize = 32;
 /// Among how many pages one call looks for heads to drop.
-const LOOKS_AT_ONCE: usize = 1024;
+const LOOKS_AT_ONCE: usize = 256;
+
+/// The directory has so many shelves, each with its own lock. A checkpoint frees thousands of pages, and no read waits for them all.
+const SHELVES: usize = 16;
 
 /// How many reads there are of the extent at each offset.
 type Reads = Arc<Mutex<BTreeMap<u64, usize>>>;
@@ -43,6 +46,69 @@ pub(super) struct Located {
 }
 
 pub(super) struct Directory {
+    shelves: [Mutex<Shelf>; SHELVES],
+}
+
+fn shelf_number(id: PageId) -> usize {
+    id.0 as usize % SHELVES
+}
+
+impl Directory {
+    pub fn new(places: impl IntoIterator<Item = (PageId, Place)>) -> Directory {
+        let mut by_shelf: [Vec<_>; SHELVES] = Default::default();
+        places.into_iter().for_each(|(id, place)| by_shelf[shelf_number(id)].push((id, place)));
+        Directory { shelves: by_shelf.map(|places| Mutex::new(Shelf::new(places))) }
+    }
+
+    fn shelf_of(&self, id: PageId) -> MutexGuard<'_, Shelf> {
+        self.shelves[shelf_number(id)].lock().unwrap()
+    }
+
+    fn each_shelf(&self) -> impl Iterator<Item = MutexGuard<'_, Shelf>> {
+        self.shelves.iter().map(|shelf| shelf.lock().unwrap())
+    }
+
+    pub fn find(&self, id: PageId) -> Option<(Located, Pin)> {
+        self.shelf_of(id).find(id)
+    }
+
+    pub fn page_bytes(&self, id: PageId) -> Option<u64> {
+        self.shelf_of(id).places.get(&id).map(|page| page.place.extent.len)
+    }
+
+    pub fn allow_heads(&self, bytes: usize) {
+        self.each_shelf().for_each(|mut shelf| shelf.allow_heads(bytes / SHELVES));
+    }
+
+    /// See [`Shelf::offer_head`].
+    pub fn offer_head(&self, id: PageId, head: Arc<[u8]>) {
+        self.shelf_of(id).offer_head(id, head);
+    }
+
+    /// See [`Shelf::keep_head`].
+    pub fn keep_head(&self, id: PageId, place: Place, head: Arc<[u8]>) {
+        self.shelf_of(id).keep_head(id, place, head);
+    }
+
+    pub fn change(&self, added: &[(PageId, Place)], removed: &[PageId]) {
+        added.iter().for_each(|page| self.shelf_of(page.0).change(&[*page], &[]));
+        removed.iter().for_each(|&id| self.shelf_of(id).change(&[], &[id]));
+    }
+
+    /// Whether it still keeps the extent of a page that has been freed.
+    pub fn has_freed(&self) -> bool {
+        self.each_shelf().any(|shelf| !shelf.freed.is_empty())
+    }
+
+    /// Takes the freed extents that no read can still be about to use, in the order of the file.
+    pub fn take_unpinned(&self) -> Vec<Extent> {
+        let mut unpinned = Vec::from_iter(self.each_shelf().flat_map(|mut shelf| shelf.take_unpinned()));
+        unpinned.sort_unstable_by_key(|extent| extent.offset);
+        unpinned
+    }
+}
+
+struct Shelf {
     places: BTreeMap<PageId, Located>,
     /// The memory that the heads take, and may take.
     head_bytes: usize,
@@ -54,9 +120,9 @@ pub(super) struct Directory {
     freed: Vec<Extent>,
 }
 
-impl Directory {
-    pub fn new(places: impl IntoIterator<Item = (PageId, Place)>) -> Directory {
-        Directory {
+impl Shelf {
+    fn new(places: impl IntoIterator<Item = (PageId, Place)>) -> Shelf {
+        Shelf {
             places: places.into_iter().map(|(id, place)| (id, Located { place, head: None })).collect(),
             head_bytes: 0,
             most_head_bytes: 0,
@@ -66,24 +132,20 @@ impl Directory {
         }
     }
 
-    pub fn find(&self, id: PageId) -> Option<(Located, Pin)> {
+    fn find(&self, id: PageId) -> Option<(Located, Pin)> {
         let page = self.places.get(&id)?;
         let offset = page.place.extent.offset;
         *self.reads.lock().unwrap().entry(offset).or_default() += 1;
         Some((page.clone(), Pin { offset, reads: self.reads.clone() }))
     }
 
-    pub fn page_bytes(&self, id: PageId) -> Option<u64> {
-        self.places.get(&id).map(|page| page.place.extent.len)
-    }
-
-    pub fn allow_heads(&mut self, bytes: usize) {
+    fn allow_heads(&mut self, bytes: usize) {
         self.most_head_bytes = bytes;
         self.make_room(0);
     }
 
     /// Keeps the head of a page that has just been written, if there is room.
-    pub fn offer_head(&mut self, id: PageId, head: Arc<[u8]>) {
+    fn offer_head(&mut self, id: PageId, head: Arc<[u8]>) {
         let fits = self.head_bytes + memory(&head) <= self.most_head_bytes;
         if let Some(page) = self.places.get_mut(&id).filter(|page| fits && page.head.is_none()) {
             self.head_bytes += memory(&head);
@@ -92,7 +154,7 @@ impl Directory {
     }
 
     /// Keeps the head of a page that has just been read at `place`, instead of others if need be.
-    pub fn keep_head(&mut self, id: PageId, place: Place, head: Arc<[u8]>) {
+    fn keep_head(&mut self, id: PageId, place: Place, head: Arc<[u8]>) {
         if self.places.get(&id).is_some_and(|page| page.place == place) {
             self.make_room(memory(&head));
             self.offer_head(id, head);
@@ -114,7 +176,7 @@ impl Directory {
         self.dropping_from = pages.next().map_or(PageId(0), |(&id, _)| id);
     }
 
-    pub fn change(&mut self, added: &[(PageId, Place)], removed: &[PageId]) {
+    fn change(&mut self, added: &[(PageId, Place)], removed: &[PageId]) {
         let mut free = |page: Located| {
             self.head_bytes -= page.head.map_or(0, |head| memory(&head));
             self.freed.push(page.place.extent);
@@ -126,13 +188,7 @@ impl Directory {
         removed.iter().filter_map(|id| self.places.remove(id)).for_each(free);
     }
 
-    /// Whether it still keeps the extent of a page that has been freed.
-    pub fn has_freed(&self) -> bool {
-        !self.freed.is_empty()
-    }
-
-    /// The freed extents that no read can still be about to use.
-    pub fn take_unpinned(&mut self) -> Vec<Extent> {
+    fn take_unpinned(&mut self) -> Vec<Extent> {
         let reads = self.reads.lock().unwrap();
         let (pinned, unpinned) = self.freed.iter().partition(|extent| reads.contains_key(&extent.offset));
         self.freed = pinned;
@@ -151,7 +207,7 @@ mod tests {
     #[test]
     fn a_slow_read_keeps_its_page_from_being_written_over() {
         let place = Place { extent: Extent { offset: 100, len: 10 }, sum: 0 };
-        let mut directory = Directory::new([(PageId(1), place)]);
+        let directory = Directory::new([(PageId(1), place)]);
         let read = directory.find(PageId(1));
         directory.change(&[], &[]);
         directory.change(&[], &[PageId(1)]);
@@ -163,8 +219,8 @@ mod tests {
     #[test]
     fn heads_keep_to_their_memory_and_those_that_are_read_come_first() {
         let place = |id: u64| Place { extent: Extent { offset: 100 * id, len: 100 }, sum: id };
-        let mut directory = Directory::new((1..=10).map(|id| (PageId(id), place(id))));
-        let with_heads = |directory: &Directory| {
+        let mut directory = Shelf::new((1..=10).map(|id| (PageId(id), place(id))));
+        let with_heads = |directory: &Shelf| {
             Vec::from_iter(
                 (1..=10)
                     .filter(|&id| directory.find(PageId(id)).is_some_and(|(page, _)| page.head.is_some())),
@@ -186,7 +242,7 @@ mod tests {
     #[test]
     fn a_read_that_never_ends_holds_back_no_other_page() {
         let [stuck, other] = [100, 200].map(|offset| Place { extent: Extent { offset, len: 10 }, sum: 0 });
-        let mut directory = Directory::new([(PageId(1), stuck), (PageId(2), other)]);
+        let directory = Directory::new([(PageId(1), stuck), (PageId(2), other)]);
         let _read = directory.find(PageId(1));
         directory.change(&[], &[PageId(1), PageId(2)]);
         assert_eq!(directory.take_unpinned(), [other.extent]);

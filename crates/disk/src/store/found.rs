@@ -1,6 +1,6 @@
 //! The store as a start finds it.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use rightlink_protocol::storage::{LogSeq, PageId};
 
@@ -67,7 +67,7 @@ impl FoundStore {
             pages.file.set_len(pages.end())?;
             PageFile::write_header(&pages.file)?;
         }
-        let directory = Arc::new(Mutex::new(Directory::new(contents.places)));
+        let directory = Arc::new(Directory::new(contents.places));
         let store = Store { context, index, pages, directory, stamp_files, stamp };
         store.tend_room();
         Ok(store)

@@ -53,7 +53,7 @@ impl Store {
             Wipe::Index { offset } => {
                 self.index.wipe_some(offset)?.map_or(Wipe::AwaitReads, |offset| Wipe::Index { offset })
             }
-            Wipe::AwaitReads if !self.directory.lock().unwrap().has_freed() => Wipe::Pages { offset: 0 },
+            Wipe::AwaitReads if !self.directory.has_freed() => Wipe::Pages { offset: 0 },
             Wipe::Merge | Wipe::AwaitReads => step,
             Wipe::Pages { offset } => match self.wipe_pages(offset) {
                 Err(error) if error.is_failed_read() || error.is_out_of_room() => step,

@@ -361,12 +361,12 @@ impl Member {
         clients: &mut Clients,
     ) -> Result<Option<Instant>, ServerError> {
         self.follow_format(now)?;
-        let mut effects = self.effects.iter_mut();
+        let (mut effects, mut disk) = (self.effects.iter_mut(), self.disk.batch());
         while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
             && let Some(effect) = effects.next()
         {
             match std::mem::replace(effect, Effect::Reply(ClientId(0), Response::progress())) {
-                Effect::Disk(request) => self.disk.submit(request),
+                Effect::Disk(request) => disk.submit(request),
                 Effect::Send { to, address, envelope } => {
                     self.peers.send(now, (to, envelope.to_start), address, |out| {
                         codec::encode_into(&envelope, out)
@@ -375,6 +375,7 @@ impl Member {
                 Effect::Reply(..) => unreachable!("it was just looked at"),
             }
         }
+        drop(disk);
         let peers_due = self.peers.flush(now);
         if let Some(revocations) = &mut self.revocations {
             revocations.follow(now, &self.machine);

@@ -31,6 +31,8 @@ const VISITS_AN_ADMISSION: usize = 4;
 /// A full cache takes a leaf for one cold read in so many. So a leaf that is read often soon enters, and those that are read once
 /// push little out. Reading a whole leaf costs about as much as ten excerpts.
 const COLD_READS_AN_ADMISSION: u32 = 64;
+/// A cache that has room pushes nothing out. Its whole leaves may then cost about as much as its excerpts do.
+const COLD_READS_WITH_ROOM: u32 = 8;
 /// The disk may keep pages' directories in memory, up to one part in so many of the cache's size.
 const DIRECTORIES_SHARE: usize = 8;
 /// What a part takes besides its records: its entries here, and its fences.
@@ -109,7 +111,8 @@ impl Cache {
     /// Says whether a read that could do with an excerpt should bring its whole leaf into the cache.
     pub fn admits_cold_leaf(&mut self) -> bool {
         self.cold_reads = (self.cold_reads + 1) % COLD_READS_AN_ADMISSION;
-        self.cold_reads == 0 || self.bytes < self.limit_of_images() - self.limit_of_images() / 8
+        let has_room = || self.bytes < self.limit_of_images() - self.limit_of_images() / 8;
+        self.cold_reads == 0 || (self.cold_reads % COLD_READS_WITH_ROOM == 1 && has_room())
     }
 
     /// Makes this the cache of one of so many shards, and returns that shard's part of the `node`'s limits.
@@ -384,6 +387,12 @@ mod tests {
             2 * leaves * Node::new(header, Body::Leaf(Leaf::empty()), Index(1)).metadata_bytes(),
         );
         assert!(!cache.metadata(&Limits::default()).is_near_limit());
+    }
+
+    #[test]
+    fn most_cold_reads_are_excerpts_even_while_the_cache_has_room() {
+        let admitted = |mut cache: Cache| (0..640).filter(|_| cache.admits_cold_leaf()).count();
+        assert_eq!([admitted(Cache::new(100 * MIB)), admitted(filled(100))], [90, 10]);
     }
 
     #[test]

@@ -55,6 +55,11 @@ impl Page {
         self.0.id
     }
 
+    /// Readies the processor's cache for [`Page::id`].
+    pub fn prefetch(&self) {
+        rightlink_tree::prefetch(&self.0.id);
+    }
+
     pub fn is_shared(&self) -> bool {
         self.claims() > 1
     }

@@ -34,10 +34,21 @@ impl LevelNodes {
             self.expected.push(finger);
         }
         self.expected.reverse();
-        let images =
-            nodes.iter().filter_map(|&(node, key, visit)| Some((&**node.leaf()?.image()?, key, visit)));
-        let images: ArrayVec<_, VISITS> = images.inspect(|(image, ..)| prefetch(*image)).collect();
+        let (mut images, mut cold) = (ArrayVec::<_, VISITS>::new(), ArrayVec::<_, VISITS>::new());
+        for (leaf, key, visit) in
+            nodes.iter().filter_map(|&(node, key, visit)| Some((node.leaf()?, key, visit)))
+        {
+            if let Some(records) = leaf.in_memory() {
+                prefetch(records);
+                images.push((records, key, visit));
+            }
+            if leaf.image().is_none() {
+                leaf.prefetch_layers();
+                cold.push(leaf);
+            }
+        }
         prefetch_visits(&images);
+        cold.iter().for_each(|leaf| leaf.prefetch_first_page());
     }
 
     /// The node whose fences cover `point`.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, Key, Point, Records};
+use rightlink_tree::{Fences, Key, Point, Records, prefetch};
 
 use super::Leaf;
 use crate::persist::{Cache, Pages, Unread};
@@ -25,6 +25,21 @@ pub struct FirstRows<'a> {
 }
 
 impl Leaf {
+    /// Returns the records that a visit searches first: the image, or else what lies above the pages.
+    #[inline]
+    pub(crate) fn in_memory(&self) -> Option<&Records> {
+        self.image.as_deref().or(self.changes.as_deref())
+    }
+
+    /// Readies the processor's cache for [`Leaf::prefetch_first_page`].
+    pub(crate) fn prefetch_layers(&self) {
+        self.layers.first().into_iter().for_each(prefetch);
+    }
+
+    pub(crate) fn prefetch_first_page(&self) {
+        self.layers.first().into_iter().for_each(|layer| layer.page.prefetch());
+    }
+
     /// Returns records that hold what this leaf does for `key`, and anything for other keys. `None` says to read it the usual way.
     pub(crate) fn excerpt_for_key(
         &mut self,
