@@ -16,8 +16,12 @@ const FULL_DATES: [&str; 3] = ["%Y%m%d", "%d%m%Y", "%m%d%Y"];
 
 /// Whether `import` would ask for the unit of this number.
 pub fn is_ambiguous(micros: u64) -> bool {
-    let is_present = PRESENT_SECONDS.contains(&(u128::from(micros) / Unit::Us.per_second()));
-    !is_present && TimeUnit::default().imported_micros(&micros.to_string()).is_err()
+    !is_present(micros) && TimeUnit::default().imported_micros(&micros.to_string()).is_err()
+}
+
+/// Whether this is a present-day time in microseconds. Such a number can be read in no other way.
+fn is_present(micros: u64) -> bool {
+    PRESENT_SECONDS.contains(&u128::from(micros / 1_000_000))
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -50,6 +54,13 @@ pub struct TimeUnit {
 impl TimeUnit {
     /// Reads a time from a file, where a spreadsheet may have left a date as its day number.
     pub fn imported_micros(self, text: &str) -> std::result::Result<u64, String> {
+        // The checks below would take a fifth of an import's time.
+        if matches!(self.time_unit, None | Some(Unit::Us))
+            && !text.starts_with(['+', '0'])
+            && let Some(micros) = text.parse().ok().filter(|&micros| is_present(micros))
+        {
+            return Ok(micros);
+        }
         let number = decimal(text).and_then(|(whole, _)| whole.parse().ok());
         if self.time_unit.is_none() && number.is_some_and(|number| PRESENT_DAY_NUMBERS.contains(&number)) {
             return Err(format!(

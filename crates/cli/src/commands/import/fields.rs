@@ -129,6 +129,9 @@ impl Reading {
         }
         let key_hex = find(fields, Role::KeyHex)?.map(|_| &key[..]);
         let value_hex = find(fields, Role::ValueHex)?;
+        if key_hex.is_none() && value_hex.is_none() {
+            return Ok((key, value));
+        }
         let is_edited = |field: &&Field| match field.role {
             Role::Value => {
                 let value = value_hex.and_then(|hex| hex::decode(hex).ok());
@@ -229,7 +232,9 @@ impl Reading {
 
 fn check_not_rounded(fields: &[Field], role: Role, name: &str) -> Result<(), String> {
     let mut ids = fields.iter().filter(|field| field.role == role).filter_map(|field| field.json);
-    match ids.find(|json| json.contains(['.', 'e', 'E']) && json.parse::<f64>().is_ok()) {
+    match ids
+        .find(|json| !json.starts_with('"') && json.contains(['.', 'e', 'E']) && json.parse::<f64>().is_ok())
+    {
         Some(number) => Err(format!(
             "the {name} {number} is a number that may have been rounded. Give the id as a string"
         )),

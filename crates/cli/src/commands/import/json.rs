@@ -85,13 +85,17 @@ fn record(object: &str, reading: &Reading) -> Result<(Bytes, Bytes), String> {
     let mut fields = Vec::with_capacity(members.len());
     for (JsonString(name), json) in &members {
         let text: Cow<str> = match json.get().strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
-            Some(inside) if inside.contains('\\') => serde_json::from_str(json.get()).map_err(describe)?,
+            Some(inside) if memchr::memchr(b'\\', inside.as_bytes()).is_some() => {
+                serde_json::from_str(json.get()).map_err(describe)?
+            }
             inside => inside.unwrap_or(json.get()).into(),
         };
         // Another program may have made JSON of an export's CSV.
         let role = Role::of(name, reading.form);
-        let digits =
-            hex_digits(&text).filter(|_| matches!(role, Role::KeyHex | Role::ValueHex)).map(String::from);
+        let digits = matches!(role, Role::KeyHex | Role::ValueHex)
+            .then(|| hex_digits(&text))
+            .flatten()
+            .map(String::from);
         let repeats_text = digits.is_some() && text.starts_with(CSV_REPEATED_HEX_PREFIX);
         fields.push(Field {
             name,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io::Read;
+use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, iter, thread};
 
@@ -101,25 +102,56 @@ pub fn in_parallel(
     let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
     let (mut pieces, read, mut under_way) = (pieces.fuse(), Arc::new(read), VecDeque::new());
     let next_share = move || {
-        while under_way.len() < threads {
-            let (mut share, mut bytes) = (Vec::new(), 0);
-            while bytes < SHARE_BYTES
-                && let Some(piece) = pieces.next()
-            {
-                bytes += size_of::<Parsed>() + piece.1.as_ref().map_or(0, String::len);
-                share.push(piece);
-            }
-            if share.is_empty() {
-                break;
-            }
+        while under_way.len() < threads
+            && let Some(share) = Share::of(&mut pieces)
+        {
             let read = read.clone();
-            let parse = move |(number, text): (u64, Result<String, String>)| {
-                text.and_then(|text| read(&text)).transpose().map(|record| checked(number, record))
-            };
-            under_way
-                .push_back(thread::spawn(move || share.into_iter().filter_map(parse).collect::<Vec<_>>()));
+            under_way.push_back(thread::spawn(move || share.parse(&*read)));
         }
         Some(under_way.pop_front()?.join().expect("parsing does not panic"))
     };
     iter::from_fn(next_share).flatten()
+}
+
+/// The pieces for one thread. They and their records pass between the threads in one buffer each, since memory that one thread
+/// takes and another frees goes through the lock of the heap.
+struct Share {
+    text: String,
+    pieces: Vec<(u64, Result<Range<usize>, String>)>,
+}
+
+impl Share {
+    /// Takes the next pieces, if there are any.
+    fn of(pieces: &mut impl Iterator<Item = (u64, Result<String, String>)>) -> Option<Share> {
+        let mut share = Share { text: String::with_capacity(SHARE_BYTES), pieces: Vec::new() };
+        while share.text.len() + share.pieces.len() * size_of::<Parsed>() < SHARE_BYTES
+            && let Some((number, piece)) = pieces.next()
+        {
+            let start = share.text.len();
+            let place = piece.map(|piece| share.text += &piece).map(|()| start..share.text.len());
+            share.pieces.push((number, place));
+        }
+        (!share.pieces.is_empty()).then_some(share)
+    }
+
+    fn parse<R>(self, read: &R) -> impl Iterator<Item = Parsed> + use<R>
+    where
+        R: Fn(&str) -> Result<Option<(Bytes, Bytes)>, String>,
+    {
+        let (mut bytes, mut lines) =
+            (Vec::with_capacity(self.text.len()), Vec::with_capacity(self.pieces.len()));
+        let mut keep = |part: Bytes| {
+            bytes.extend_from_slice(&part);
+            bytes.len() - part.len()..bytes.len()
+        };
+        for (number, place) in self.pieces {
+            let record = place.and_then(|place| read(&self.text[place])).transpose();
+            let line = record.map(|record| checked(number, record));
+            lines.extend(line.map(|line| line.map(|line| (number, keep(line.key), keep(line.value)))));
+        }
+        let bytes = Bytes::from(bytes);
+        let line =
+            move |(number, key, value)| Line { number, key: bytes.slice(key), value: bytes.slice(value) };
+        lines.into_iter().map(move |parsed| parsed.map(&line))
+    }
 }

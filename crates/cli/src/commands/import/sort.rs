@@ -1,60 +1,76 @@
 //! Putting lines in key order, in bounded memory.
 //!
-//! Lines gather in a run, which is sorted and written to a temporary file when it is full. The runs are then merged.
+//! Lines gather in a run, which another thread sorts and writes to a temporary file when it is full. The runs are then merged.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::fs::File;
+use std::collections::{BinaryHeap, VecDeque};
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, Write};
+use std::thread::{self, JoinHandle};
 
 use rightlink_tree::first_bytes;
 
 use super::stretch::{Entry, Lines};
 
-const RUN_BYTES: usize = 128 << 20;
+const RUN_BYTES: usize = 32 << 20;
+/// So many runs stay in memory, besides the last. A small input thus needs no temporary file.
+const RUNS_IN_MEMORY: usize = 3;
 /// This bounds the temporary files. A longer input is sorted and stored in sections.
-const MOST_RUNS: usize = 32;
-const BUFFER_BYTES: usize = 1 << 20;
+const MOST_RUNS: usize = 128;
+/// So many runs are sorted while the next is read.
+const SORTS_AT_ONCE: usize = 2;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Lines in order. A file that holds them has no name, so nothing is left of it however the import ends.
+type SortedRun = Box<dyn BufRead + Send>;
 
 pub struct Sorter {
     run_bytes: usize,
     run: Lines,
-    /// Each has its lines in order, and has no name, so nothing is left of it however the import ends.
-    files: Vec<File>,
+    /// The earlier runs, oldest first.
+    sorted: Vec<SortedRun>,
+    sorting: VecDeque<JoinHandle<io::Result<SortedRun>>>,
 }
 
 impl Sorter {
     pub fn new() -> Sorter {
-        Sorter { run_bytes: RUN_BYTES, run: Lines::default(), files: Vec::new() }
+        Sorter { run_bytes: RUN_BYTES, run: Lines::default(), sorted: Vec::new(), sorting: VecDeque::new() }
     }
 
     pub fn is_full(&self) -> bool {
-        self.files.len() >= MOST_RUNS
+        self.earlier_runs() >= MOST_RUNS
+    }
+
+    fn earlier_runs(&self) -> usize {
+        self.sorted.len() + self.sorting.len()
     }
 
     pub fn push(&mut self, entry: Entry<'_>) -> io::Result<()> {
         self.run.push(entry);
         if self.run.memory() >= self.run_bytes {
-            let mut file = BufWriter::with_capacity(BUFFER_BYTES, tempfile::tempfile()?);
-            write_sorted(&self.run, &mut file)?;
-            let mut file = file.into_inner()?;
-            file.rewind()?;
-            self.files.push(file);
-            self.run.clear();
+            self.await_sorts(SORTS_AT_ONCE - 1)?;
+            let sort = if self.earlier_runs() < RUNS_IN_MEMORY { sort_in_memory } else { sort_into_file };
+            let run = std::mem::take(&mut self.run);
+            self.sorting.push_back(thread::spawn(move || sort(run)));
+        }
+        Ok(())
+    }
+
+    /// Waits until no more than so many sorts are under way.
+    fn await_sorts(&mut self, most: usize) -> io::Result<()> {
+        for sort in self.sorting.drain(..self.sorting.len().saturating_sub(most)) {
+            self.sorted.push(sort.join().expect("sorting does not panic")?);
         }
         Ok(())
     }
 
     /// Shows `take` the lines in the order of their keys, and those of one key in the order of their numbers. It stops when
     /// that returns false.
-    pub fn merge(self, mut take: impl FnMut(Entry<'_>) -> bool) -> io::Result<()> {
-        let mut last = Vec::new();
-        write_sorted(&self.run, &mut last)?;
-        drop(self.run);
-        let open = |file| Box::new(BufReader::with_capacity(BUFFER_BYTES, file)) as Box<dyn BufRead>;
-        let mut runs: Vec<_> = self.files.into_iter().map(open).collect();
-        runs.push(Box::new(io::Cursor::new(last)));
+    pub fn merge(mut self, mut take: impl FnMut(Entry<'_>) -> bool) -> io::Result<()> {
+        let last = sort_in_memory(std::mem::take(&mut self.run))?;
+        self.await_sorts(0)?;
+        let mut runs = self.sorted;
+        runs.push(last);
         let mut fronts = BinaryHeap::new();
         for (run, input) in runs.iter_mut().enumerate() {
             let mut front = Front { run, ..Front::default() };
@@ -71,6 +87,20 @@ impl Sorter {
         }
         Ok(())
     }
+}
+
+fn sort_in_memory(run: Lines) -> io::Result<SortedRun> {
+    let mut bytes = Vec::with_capacity(run.memory());
+    write_sorted(&run, &mut bytes)?;
+    Ok(Box::new(io::Cursor::new(bytes)))
+}
+
+fn sort_into_file(run: Lines) -> io::Result<SortedRun> {
+    let mut file = BufWriter::with_capacity(BUFFER_BYTES, tempfile::tempfile()?);
+    write_sorted(&run, &mut file)?;
+    let mut file = file.into_inner()?;
+    file.rewind()?;
+    Ok(Box::new(BufReader::with_capacity(BUFFER_BYTES, file)))
 }
 
 /// Writes each line as its number, the lengths of its key and its value, and those two.
@@ -93,6 +123,7 @@ fn write_sorted(run: &Lines, out: &mut impl Write) -> io::Result<()> {
 /// The next line of one run. Of two with one key, the earlier run's is the earlier.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Front {
+    head: u128,
     key: Vec<u8>,
     run: usize,
     number: u64,
@@ -113,6 +144,7 @@ impl Front {
             bytes.resize(u32::from_le_bytes(length) as usize, 0);
             input.read_exact(bytes)?;
         }
+        self.head = u128::from_be_bytes(first_bytes(&self.key));
         Ok(true)
     }
 }
@@ -130,7 +162,7 @@ fn lines_come_out_as_a_stable_sort_would_have_them_whether_or_not_they_fit_in_me
         lines
             .iter()
             .for_each(|(key, number, value)| sorter.push(Entry { number: *number, key, value }).unwrap());
-        assert_eq!(sorter.files.len() > 1, is_spilled);
+        assert_eq!(sorter.earlier_runs() > RUNS_IN_MEMORY + 1, is_spilled);
         let take = |entry: Entry<'_>| {
             sorted.push((entry.key.to_vec(), entry.number, entry.value.to_vec()));
             true

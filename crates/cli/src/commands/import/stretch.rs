@@ -58,11 +58,6 @@ impl Lines {
     pub fn memory(&self) -> usize {
         self.bytes.len() + LINE_BYTES * self.places.len()
     }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.places.clear();
-    }
 }
 
 /// The lines that replaced an earlier one with the same key and another value.

@@ -56,7 +56,7 @@ impl<'a> Text<'a> {
             Ok(text) if self.is_decoded && text.contains('\u{fffd}') => {
                 Err("it is not in the --encoding that was given".into())
             }
-            Ok(text) if !text.contains('\0') => Ok(text),
+            Ok(text) if memchr::memchr(0, text.as_bytes()).is_none() => Ok(text),
             _ => Err(self.if_not_text.into()),
         }
     }
