@@ -12,6 +12,9 @@ use crate::{Fences, Record, Revision};
 
 /// A copy has room for one more record in so many, or the first late upload would have it moved.
 const LATECOMERS: usize = 32;
+/// A leaf that grows at its end beyond this size takes a load faster than its splits are committed. It doubles its room, since it
+/// is soon cut up, and steps of an eighth would move each byte eight times.
+const FLOODED_BYTES: usize = 48 << 10;
 
 /// Records in key order, at most one for each key.
 ///
@@ -144,13 +147,15 @@ impl Records {
 
     /// Adds `record` in place of any with the same key, and says whether there was one.
     pub fn insert(&mut self, record: Record<'_>) -> bool {
-        let found = if self.is_after_all(record.key) { Err(self.len()) } else { self.search(record.key) };
+        let hint = self.hint(record.key);
+        let is_last = self.is_after_all(hint, record.key);
+        let found = if is_last { Err(self.len()) } else { self.search_by(hint, record.key) };
         let offset = self.packed.len() as u32;
         if self.packed.capacity() - self.packed.len() < record.packed_len() {
             // Doubling would leave most leaves half empty for the sake of one late record.
-            self.packed.reserve_exact(
-                4 * record.packed_len().min(1024) + record.packed_len() + self.packed.len() / 8,
-            );
+            let is_flooded = is_last && self.packed.len() > FLOODED_BYTES;
+            let growth = if is_flooded { self.packed.len() } else { self.packed.len() / 8 };
+            self.packed.reserve_exact(4 * record.packed_len().min(1024) + record.packed_len() + growth);
         }
         self.append(record);
         match found {
@@ -158,7 +163,7 @@ impl Records {
                 let replaced = std::mem::replace(&mut self.sorted[position].offset, offset);
                 self.discard(replaced);
             }
-            Err(position) => self.index(position, offset, record.key),
+            Err(position) => self.index(position, Slot { hint, offset }),
         }
         found.is_ok()
     }
@@ -185,7 +190,7 @@ impl Records {
         if ascending {
             let offset = self.packed.len() as u32;
             self.append(record);
-            self.index(self.len(), offset, record.key);
+            self.index(self.len(), Slot { hint: self.hint(record.key), offset });
         }
         ascending
     }
@@ -266,15 +271,19 @@ impl Records {
         self.prefix.hint(key)
     }
 
-    /// Whether the key would be the last. A load's keys soon outrun the prefix, and a search among their tied hints is slow.
+    /// Whether the key would be the last. That of a load nearly always is, and a search among its tied hints is slow.
     #[inline]
-    fn is_after_all(&self, key: &[u8]) -> bool {
+    fn is_after_all(&self, hint: Hint, key: &[u8]) -> bool {
         let is_before = |last: &Slot| Bytewise::of(self.unpack(last.offset).key) < Bytewise::of(key);
-        self.sorted.last().is_some_and(|last| last.hint == Hint::MAX && is_before(last))
+        self.sorted.last().is_some_and(|last| last.hint < hint || (last.hint == hint && is_before(last)))
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let hint = self.hint(key);
+        self.search_by(self.hint(key), key)
+    }
+
+    #[inline]
+    fn search_by(&self, hint: Hint, key: &[u8]) -> Result<usize, usize> {
         let start = self.sorted.partition_point(|slot| slot.hint < hint);
         let rest = &self.sorted[start..];
         // Mostly there is one tie or none, but all the keys of a scanner whose clock is stuck may have one hint.
@@ -293,11 +302,11 @@ impl Records {
         self.longest_row = self.longest_row.max(record.row_len() as u32);
     }
 
-    fn index(&mut self, position: usize, offset: u32, key: &[u8]) {
+    fn index(&mut self, position: usize, slot: Slot) {
         if self.sorted.len() == self.sorted.capacity() {
             self.sorted.reserve_exact(4 + self.len() / 4);
         }
-        self.sorted.insert(position, Slot { hint: self.hint(key), offset });
+        self.sorted.insert(position, slot);
         // What the keys have in common changes as they come. Looking again at 4, 16, 64… costs little in all.
         if self.len().is_power_of_two() && self.len().ilog2().is_multiple_of(2) {
             self.choose_hints();

@@ -34,8 +34,8 @@ const HOLLOW_BYTES: usize = 4 << 10;
 const KEPT_UPPER_BYTES: usize = 4 << 10;
 /// No leaf stays whole once it has taken in this much.
 const SPLITTING_BYTES: usize = 96 << 10;
-/// A busy edge takes in several leaves' worth while its split is being committed.
-const EDGE_ROOM: usize = 256 << 10;
+/// A busy edge takes in several leaves' worth while its split is being committed, and a bulk load over a megabyte.
+const EDGE_ROOM: usize = 2 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Leaf {
