@@ -19,8 +19,9 @@ use crate::roster::revision_base::{LATEST_KNOWN, past_lost_history, revision_at}
 use crate::state::{GroupMeta, GroupState};
 use crate::{Format, Term, TimeOfDay};
 
-/// A request that moves revisions on by less time than this is not logged, so that no caller can flood a log with them.
-const LEAST_STEP: Duration = Duration::from_secs(1);
+/// A request that moves revisions on by less time than this is not logged, so that no caller can flood a log with them. A
+/// restore waits for as long if the base has just been set, as it has in a new cluster.
+const LEAST_STEP: Duration = Duration::from_millis(100);
 
 /// Takes the counter [past any lost history's](crate::roster::Roster::revision_after_leap), once in a term.
 #[derive(Default)]
