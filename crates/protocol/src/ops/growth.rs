@@ -50,7 +50,8 @@ impl Command<'_> {
                 | IndexCommand::Advance(..)
                 | IndexCommand::Defer(..)
                 | IndexCommand::Pay(..)
-                | IndexCommand::PayInPart(..),
+                | IndexCommand::PayInPart(..)
+                | IndexCommand::CountDown(..),
             )
             | Command::Clear { .. }
             | Command::ClearInPlace(..)

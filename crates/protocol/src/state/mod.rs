@@ -90,6 +90,8 @@ extension! {
         /// The latest build of the parcel index that is known here to have lost entries. Only another can bring them back.
         61 => pub entries_lost_in: IndexBuild,
         62 => pub sorted_payment: Option<SortedPayment>,
+        /// The least that the group's leaders have found left of the index's build. It needs format 11.
+        63 => pub records_to_index: Option<u64>,
         50 => pub givers: Givers,
         70 => pub removals: RemovalNotes,
         80 => pub pins: Pins,
@@ -110,6 +112,7 @@ const _: fn(GroupMeta) = |ledger| {
         indexed,
         entries_lost_in,
         sorted_payment,
+        records_to_index,
         givers,
         removals,
         pins,
@@ -120,8 +123,17 @@ const _: fn(GroupMeta) = |ledger| {
     } = ext;
     let _travels =
         (sessions, last_revision, indexed, entries_lost_in, givers, removals, rebuilt, descent, pins);
-    let _stays =
-        (sorted_payment, handoffs, incoming, roster, partial_reversion, format, committed, dropped_tables);
+    let _stays = (
+        sorted_payment,
+        records_to_index,
+        handoffs,
+        incoming,
+        roster,
+        partial_reversion,
+        format,
+        committed,
+        dropped_tables,
+    );
 };
 
 impl GroupMeta {

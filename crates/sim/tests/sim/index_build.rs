@@ -7,6 +7,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore, Move, Setting};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
+use rightlink_sim::load::Load;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
 use rightlink_tree::{GroupId, Level};
 use rightlink_wire::{INDEX_START, Op, Outcome, Where, Write, scan_key};
@@ -148,4 +149,29 @@ fn a_build_lands_in_many_groups() -> Result<(), Violation> {
     }
     assert!(shares.values().all(|&share| share < 256 / 2), "{shares:?}");
     demand_every_scan(&mut world, client, 2000)
+}
+
+/// Bug 796. Every machine hears of each handoff, and the first ones all go through one group.
+#[test]
+fn a_build_spreads_the_index_gradually_while_the_cluster_has_clients() -> Result<(), Violation> {
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let limits = Limits { run_bytes: 4 << 10, ..Limits::default() };
+    let mut world = World::new(Setup { machines: 9, settings, limits, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for number in 0..20_000 {
+        let key = scan_key(100 + (number % 20) as u32, number, &parcel(number)).into();
+        let write = Write::Put { key, value: "scanned".into() };
+        world.submit(client, Op::Write { id: None, write }, 5 * SECOND);
+        world.run_for(STEP / 100)?;
+    }
+    let mut load = Load::of_depots(&mut world, 2, 2);
+    load.offer(&mut world, 1000, 3 * SECOND)?;
+    world.tell(world.machines()[0], &AdminRequest::Set(Setting::ParcelIndex(true)));
+    let reports = (0..20).map(|_| load.offer(&mut world, 1000, SECOND / 4)).collect::<Result<Vec<_>, _>>()?;
+    let handoffs = Vec::from_iter(reports.iter().map(|report| report.handoffs));
+    let all: u64 = handoffs.iter().sum();
+    assert!(all >= 12 && handoffs.iter().all(|&quarter| quarter <= all / 3), "{handoffs:?}");
+    assert!(reports.iter().all(|report| report.failed == 0));
+    Ok(())
 }

@@ -11,7 +11,8 @@ use crate::failure::{Exit, Failure, Result};
 use crate::output::{count, note};
 use crate::target::Target;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Each look asks every group. So the pause between two is as long as the wait has been, within these bounds.
+const LOOK_EVERY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// It stops waiting if the index has got no further for so many timeouts.
 const PATIENCE_IN_TIMEOUTS: u32 = 4;
@@ -58,6 +59,7 @@ fn keys_in_the_way() -> Failure {
 /// Shows the progress until no group lacks anything. Returns the gap that is left if there has been none for `patience`.
 async fn await_groups(client: &Client, is_on: bool, patience: Duration) -> Option<Gap> {
     let (mut reported_at, mut progressed_at, mut was_left) = (Instant::now(), Instant::now(), 0);
+    let began = Instant::now();
     loop {
         let gap = client.parcel_index_gap().await;
         let gap =
@@ -75,6 +77,6 @@ async fn await_groups(client: &Client, is_on: bool, patience: Duration) -> Optio
             ));
             reported_at = Instant::now();
         }
-        tokio::time::sleep(LOOK_EVERY).await;
+        tokio::time::sleep(began.elapsed().clamp(LOOK_EVERY.0, LOOK_EVERY.1)).await;
     }
 }

@@ -1,4 +1,5 @@
-//! The time that all of a machine's leaders together may spend on building the parcel index and on paying its debts.
+//! The time that all of a machine's leaders together may spend on building the parcel index and on paying its debts. That includes
+//! storing what other machines have sorted.
 //!
 //! Work is counted in pages, and each page is followed by a rest. While the cluster has clients, the rest begins at its longest. It
 //! shrinks for as long as that does no harm, and grows when requests queue or the cores are contended, as a congestion window would.
@@ -20,6 +21,8 @@ const RETREAT_DIVISOR: u32 = 3;
 const ADVANCE_DIVISOR: u32 = 16;
 /// A machine that is woken late may make up for this much.
 const CREDIT: Duration = Duration::from_millis(4);
+/// Work that another machine has sent goes first, until the rest of so many pages is owed.
+const OVERDRAFT_PAGES: u32 = 16;
 
 /// See the [module](self).
 #[derive(Default)]
@@ -28,7 +31,7 @@ pub struct Budget {
     rests_until: Time,
     /// Work has had to wait since the last tick.
     was_wanted: bool,
-    gives_way: bool,
+    has_clients: bool,
 }
 
 impl Budget {
@@ -52,7 +55,7 @@ impl Budget {
         if has_clients {
             budget.rest = budget.rest.clamp(LEAST_REST_WITH_CLIENTS, longest);
         }
-        budget.gives_way = has_clients && budget.rest > 2 * LEAST_REST_WITH_CLIENTS;
+        budget.has_clients = has_clients;
     }
 
     /// Whether work may be done now. If not, the machine is woken when it may.
@@ -65,6 +68,14 @@ impl Budget {
         env.now >= rests_until
     }
 
+    /// Whether work that another machine has sent may be taken now.
+    pub fn admits(env: &mut Network) -> bool {
+        let budget = &mut env.load.budget;
+        let admits = !budget.has_clients || budget.rests_until <= env.cx.now + OVERDRAFT_PAGES * budget.rest;
+        budget.was_wanted |= !admits;
+        admits
+    }
+
     /// Notes work that has been done, and has the machine come back for more.
     pub fn spend(pages: usize, env: &mut Network) {
         let (now, budget) = (env.now, &mut env.load.budget);
@@ -75,6 +86,11 @@ impl Budget {
 
     /// Whether the work is much slower than it could be, for the sake of clients.
     pub fn gives_way(&self) -> bool {
-        self.gives_way
+        self.has_clients && self.rest > 2 * LEAST_REST_WITH_CLIENTS
+    }
+
+    /// Whether the cluster has clients, as far as this machine knows.
+    pub fn has_clients(&self) -> bool {
+        self.has_clients
     }
 }

@@ -9,6 +9,9 @@ use rightlink_wire::{Op, Outcome, Write, index_keys};
 
 use super::trio::{FIRST_TIME_OF_DAY, GROUP, Trio};
 use crate::admin::{AdminRequest, Chore, IndexBrake, Setting};
+use crate::message::index::IndexAsk;
+use crate::message::query::{InternalQuery, InternalQueryId};
+use crate::ops::index::entry;
 use crate::persist::Cache;
 use crate::roster::Settings;
 use crate::state::{Node, Nodes};
@@ -379,4 +382,73 @@ fn a_member_that_has_no_memory_to_spare_hastens_its_checkpoints_for_the_build() 
     trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
     trio.run_ms(4000);
     assert_eq!(nodes(&trio, leader).total().records, 2 * SCANS);
+}
+
+/// Bug 796. The new leader must sort again.
+#[test]
+fn the_records_that_a_build_has_left_do_not_rise_at_an_election() {
+    const SCANS: u64 = 60_000;
+    let mut trio = cluster_with(SCANS as usize);
+    let [leader, ..] = trio.roles();
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_until(|trio| records_left(trio, leader).is_some_and(|left| left < SCANS * 2 / 3));
+    let mut figures = Vec::from_iter(records_left(&trio, leader));
+    assert!(figures[0] > SCANS / 3, "the build is too far on");
+    trio.suspend(leader);
+    let others = Vec::from_iter(trio.roles().into_iter().filter(|&id| id != leader));
+    for _ in 0..10_000 {
+        trio.run_ms(1);
+        figures.extend(others.iter().filter_map(|&id| records_left(&trio, id)));
+    }
+    assert!(figures.is_sorted_by(|earlier, later| earlier >= later), "the figure has risen");
+    assert_eq!(figures.last(), Some(&0));
+}
+
+/// Bug 796. The groups of a large cluster all send their sorted entries to the same few, and each keeps to its own budget.
+#[test]
+fn a_machine_that_has_clients_takes_the_sorted_entries_of_many_senders_within_its_budget() {
+    const SENDERS: u64 = 50;
+    const ENTRIES: u64 = 1000;
+    let mut trio = cluster_with(0);
+    let [leader, follower, _] = trio.roles();
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    scatter_scans(&mut trio, 300, 10, |_, _| {});
+    let before = nodes(&trio, leader).total().records;
+    let env = &mut trio.machine_mut(follower).env;
+    for sender in 0..SENDERS {
+        let keys = (0..ENTRIES).map(|number| entry::at(&(sender * ENTRIES + number).to_be_bytes(), &[1; 12]));
+        let entries = Vec::from_iter(keys).iter().map(|entry| &entry[..]).collect();
+        let ask = IndexAsk::StorePacked(env.roster.parcel_index(), entries).into();
+        env.errands.push(InternalQuery { group: GROUP, id: InternalQueryId(sender), ask });
+    }
+    trio.run_ms(30);
+    let stored = (nodes(&trio, leader).total().records - before) as u64;
+    assert!((ENTRIES..SENDERS * ENTRIES / 2).contains(&stored), "{stored} entries were taken at once");
+}
+
+/// Bug 799. A segment takes megabytes when it is read whole, and each of a node's leaders read one and the next.
+#[test]
+fn a_build_holds_no_whole_segment_in_memory() {
+    const SCANS: usize = 20_000;
+    let mut trio = cluster_with(SCANS);
+    let [leader, ..] = trio.roles();
+    let usual = trio.machine(leader).env.limits;
+    let limits = &mut trio.machine_mut(leader).env.net.cx.limits;
+    (limits.unsealed_nodes, limits.cold_after) = (0, Duration::from_secs(1));
+    for span in [Duration::ZERO, Duration::from_secs(3600)] {
+        for chore in [Chore::Moves, Chore::Sealing] {
+            trio.ask(leader, &AdminRequest::Hold(chore, span)).unwrap();
+        }
+        trio.run_ms(3000);
+    }
+    let env = &mut trio.machine_mut(leader).env;
+    (env.net.cx.limits, env.storage.cache) = (usual, Cache::new(1 << 30));
+    let segments = |trio: &Trio| {
+        let leaves = nodes(trio, leader).iter().filter_map(Node::leaf).filter(|leaf| leaf.is_segment());
+        Vec::from_iter(leaves.map(|leaf| leaf.image().is_some()))
+    };
+    assert!(segments(&trio).len() >= 2 && !segments(&trio).contains(&true), "{:?}", segments(&trio));
+    trio.ask(leader, &AdminRequest::Set(Setting::ParcelIndex(true))).unwrap();
+    trio.run_until(|trio| nodes(trio, leader).total().records == 2 * SCANS);
+    assert!(!segments(&trio).contains(&true), "{:?}", segments(&trio));
 }

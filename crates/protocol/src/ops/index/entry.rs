@@ -14,7 +14,14 @@ use crate::state::entries::Entries;
 
 /// Returns the entries of the scans among these keys, in no order.
 pub fn of_records<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Entries {
-    let (mut entries, mut entry) = (Entries::with_capacity(keys.size_hint().0), Vec::new());
+    let mut entries = Entries::with_capacity(keys.size_hint().0);
+    add_of_records(keys, &mut entries);
+    entries
+}
+
+/// Adds those to `entries`.
+pub fn add_of_records<'a>(keys: impl Iterator<Item = &'a [u8]>, entries: &mut Entries) {
+    let mut entry = Vec::new();
     let parcel_of = |key: &'a [u8]| match KeyKind::of(key) {
         KeyKind::Table { own, .. } if planted!(TableKeysAreIndexed) => Some(own),
         _ => parcel_of(key),
@@ -24,7 +31,6 @@ pub fn of_records<'a>(keys: impl Iterator<Item = &'a [u8]>) -> Entries {
         write(parcel, &position_of_record(key), &mut entry);
         entries.push(&entry);
     }
-    entries
 }
 
 /// Returns the entry for the record with this key, if it is a scan.

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, High, Key, Level, Records, Revision};
-use rightlink_wire::{Changes, FailureKind, Op, Outcome, Page, Scan, Write, ordinary_keys};
+use rightlink_tree::{Fences, High, Key, Level, Revision};
+use rightlink_wire::{FailureKind, Op, Outcome, Page, Scan, Write};
 
+use super::countdown::{Countdown, records_owed};
 use super::outbox::{Outbox, cost_of};
 use super::progress::Progress;
+use super::reading::{OwedPage, read_page};
 use super::recent::RecentScans;
 use super::sorter::{Ending, Sorter};
 use super::spread::Spreader;
@@ -23,13 +25,12 @@ use crate::cluster::load::Budget;
 use crate::env::{Context, Env, Storage};
 use crate::message::index::{Backlog, Backlogs, MAX_RECENT_SCANS, Parcels, Unindexed};
 use crate::message::query::{Ask, InternalQueryId, Query};
-use crate::ops::records::changes::{self, Source};
 use crate::ops::records::read::{Miss, Reader};
 use crate::ops::records::tail::Tail;
 use crate::ops::{Command, Probe, Proposals};
 use crate::roster::{Change, IndexBuild};
 use crate::state::entries::Entries;
-use crate::state::{Debt, DebtId, GroupState, Leaf};
+use crate::state::{Debt, DebtId, GroupState};
 use crate::{Format, Time};
 
 /// New records gather for this long, and their entries are sent over as long. A lookup does not wait for that.
@@ -40,8 +41,6 @@ const MAX_WAITING: usize = 32_768;
 const WAITING_FOR_DEBTS: usize = 4096;
 /// Lookups are partial while there is a debt, and most are small. So this much of one is paid in each tick, whatever the [`Budget`] says.
 const PAGES_A_TICK: usize = 8;
-/// So many bytes are read ahead, among so many leaves.
-const READ_AHEAD: (usize, usize) = (1 << 20, 1024);
 const PETITION_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -59,6 +58,7 @@ pub struct Indexer {
     sorter: Option<Sorter>,
     spreader: Option<Spreader>,
     progress: Progress,
+    countdown: Countdown,
     recent: RecentScans,
     /// For the build that the roster wants.
     vacancy: (IndexBuild, VacancyCheck),
@@ -95,10 +95,14 @@ impl Indexer {
             tail.keep(state.ledger.last_revision(), env.now);
             self.progress.tick(state, env);
             self.recent.forget_before(state.ledger.ext.indexed.since.max(tail.first()));
-            self.outbox.tick();
+            self.outbox.tick(env);
             self.send_new(tail, state, env);
             self.read_to.retain(|id, _| state.ledger.ext.indexed.debts.iter().any(|debt| debt.id == *id));
             self.choose_sorter(state, env);
+            if let Some(sorter) = &self.sorter {
+                let count = || count_records_left(Some(sorter), &self.read_to, state);
+                self.countdown.tick(sorter.work(), count, state, proposals);
+            }
             self.spreader.take_if(|spreader| spreader.is_over(env.now));
             self.spreader
                 .iter_mut()
@@ -271,17 +275,17 @@ impl Indexer {
                         rest.high = rest.high.min(High::Key(part.low));
                     }
                 }
-                let Some((records, end)) = read_page(&rest, since, 0, state, env) else {
+                let Some(OwedPage { mut entries, records, end }) = read_page(&rest, since, 0, state, env)
+                else {
                     tried.append(&mut level);
                     continue;
                 };
-                let mut entries = entry::of_records(records.iter().map(|record| record.key));
                 for id in level {
                     self.outbox
                         .push(&std::mem::take(&mut entries), IndexCommand::Pay(self.build, id, end.clone()));
                     self.read_to.insert(id, end.clone());
                 }
-                let cost = cost_of(records.len());
+                let cost = cost_of(records);
                 if self.free_pages == 0 {
                     return Budget::spend(cost, env);
                 }
@@ -348,16 +352,10 @@ impl Indexer {
         self.progress.lag(state, env).filter(|_| is_sound && self.build.is_on())
     }
 
-    /// What has been read of the oldest debt is not counted again, although its payment is not logged yet and its leaves may grow.
     fn records_left(&self, state: &GroupState) -> u64 {
-        let Some(oldest) = state.ledger.ext.indexed.debts.first() else { return 0 };
-        let (end, unsent) = match self.sorter.as_ref().filter(|sorter| sorter.debt == oldest.id) {
-            Some(sorter) => (Some(sorter.progress().0), sorter.progress().1),
-            None => (self.read_to.get(&oldest.id), 0),
-        };
-        let read = end.map(|end| Fences { low: oldest.keys.low.clone(), high: end.clone() });
-        let read = read.filter(|keys| keys.high.is_above(&keys.low));
-        (records_owed(read, state) + unsent).max(1)
+        let is_building = state.ledger.ext.indexed.least_owed(&Fences::all()) == Revision::NONE;
+        let logged = state.ledger.ext.records_to_index.filter(|_| is_building);
+        logged.unwrap_or_else(|| count_records_left(self.sorter.as_ref(), &self.read_to, state))
     }
 
     /// Says how far it has come, for operators. Debts are soon paid, so with some it gives the lag of what was known before them.
@@ -410,22 +408,16 @@ fn debt_to_sort(state: &GroupState) -> Option<&Debt> {
     oldest.filter(|debt| debt.since == Revision::NONE && state.ledger.format() >= Format::V10)
 }
 
-/// Counts the records of the leaves that debts cover, each once, except among the keys that have been `read`.
-fn records_owed(read: Option<Fences>, state: &GroupState) -> u64 {
-    let (mut owed, mut records) = (Vec::from_iter(read), 0);
-    let mut debts: Vec<_> = state.ledger.ext.indexed.debts.iter().collect();
-    debts.sort_by_key(|debt| debt.since);
-    for debt in debts {
-        let mut parts = Vec::from_iter(debt.keys.intersect(&ordinary_keys()));
-        for counted in &owed {
-            parts = parts.iter().flat_map(|part| part.without(counted)).collect();
-        }
-        let leaves = parts.iter().flat_map(|keys| state.nodes.overlapping(Level::LEAF, keys));
-        let changed = leaves.filter(|node| node.ext.revisions.newest >= debt.since);
-        records += changed.filter_map(|node| node.leaf()).map(|leaf| leaf.size().records as u64).sum::<u64>();
-        owed.extend(parts);
-    }
-    records
+/// What has been read of the oldest debt is not counted again, although its payment is not logged yet and its leaves may grow.
+fn count_records_left(sorter: Option<&Sorter>, read_to: &BTreeMap<DebtId, High>, state: &GroupState) -> u64 {
+    let Some(oldest) = state.ledger.ext.indexed.debts.first() else { return 0 };
+    let (end, unsent) = match sorter.filter(|sorter| sorter.debt == oldest.id) {
+        Some(sorter) => (Some(sorter.progress().0), sorter.progress().1),
+        None => (read_to.get(&oldest.id), 0),
+    };
+    let read = end.map(|end| Fences { low: oldest.keys.low.clone(), high: end.clone() });
+    let read = read.filter(|keys| keys.high.is_above(&keys.low));
+    (records_owed(read, state) + unsent).max(1)
 }
 
 /// Returns the first key that the group has in the index's range, if any, or `None` while a leaf is being read.
@@ -437,36 +429,4 @@ fn first_key_in_range(state: &GroupState, storage: &mut Storage) -> Option<Optio
         }
     }
     Some(None)
-}
-
-/// Returns the records of the first of these keys that the group serves, and where those keys end. It returns `None` while a
-/// leaf is being read, or is in a handoff. The group may have to take that leaf back, so the debt must not pass it.
-pub(super) fn read_page(
-    keys: &Fences,
-    since: Revision,
-    max_rows: u32,
-    state: &mut GroupState,
-    env: &mut Env,
-) -> Option<(Records, High)> {
-    let first = |owed: Fences| Some((state.nodes.overlapping(Level::LEAF, &owed).next()?.leaving, owed));
-    let Some((is_leaving, owed)) = keys.intersect(&ordinary_keys()).and_then(first) else {
-        return Some((Records::default(), keys.high.clone()));
-    };
-    let extent = state.nodes.extents_within(Level::LEAF, &owed).next().filter(|_| !is_leaving)?;
-    let (ahead, mut bytes) = (state.nodes.overlapping(Level::LEAF, &extent).take(READ_AHEAD.1), 0);
-    for leaf in ahead.filter(|node| node.ext.revisions.newest >= since).filter_map(|node| node.leaf()) {
-        _ = leaf.request_pages(&mut env.storage.pages);
-        bytes += Leaf::size(leaf).bytes;
-        if bytes >= READ_AHEAD.0 {
-            break;
-        }
-    }
-    let request = Changes::since(Scan { max_rows, ..Scan::of(&extent) }, since);
-    let source = Source::of(state, &env.roster);
-    let (notes, reader) = (&state.ledger.ext.removals, &mut Reader::of_nodes(&mut state.nodes, env));
-    let Ok(Outcome::Changes(page)) = changes::read(&request, source, false, notes, reader) else {
-        return None;
-    };
-    let end = page.covered(&extent).high;
-    Some((page.records, end))
 }

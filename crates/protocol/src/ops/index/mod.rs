@@ -5,6 +5,7 @@
 //! be repeated, and a lookup reads the record of each. It also asks every group what it has yet to index, and so is complete
 //! without waiting. This file has what every replica does.
 
+mod countdown;
 pub mod entry;
 pub mod hide;
 mod indexer;
@@ -13,6 +14,7 @@ mod merge;
 mod outbox;
 mod pace;
 mod progress;
+mod reading;
 mod recent;
 mod sorter;
 mod spread;
@@ -58,6 +60,8 @@ pub enum IndexCommand {
     /// The same as `Store`, in less time. This and the next need format 10.
     StorePacked(IndexBuild, Entries),
     PayInPart(IndexBuild, SortedPayment),
+    /// The build has no more than so many of the group's records left. It needs format 11.
+    CountDown(IndexBuild, u64),
 }
 
 impl IndexCommand {
@@ -82,6 +86,7 @@ impl IndexCommand {
             | IndexCommand::Defer(build, _)
             | IndexCommand::Pay(build, ..)
             | IndexCommand::PayInPart(build, _)
+            | IndexCommand::CountDown(build, _)
                 if build != indexed.build => {}
             IndexCommand::Advance(_, to) => indexed.since = indexed.since.max(to),
             IndexCommand::Defer(_, to) => {
@@ -98,6 +103,10 @@ impl IndexCommand {
                 indexed.pay(payment.debt, &payment.end)
             }
             IndexCommand::PayInPart(_, payment) => state.ledger.ext.sorted_payment = Some(payment),
+            IndexCommand::CountDown(_, left) => {
+                let logged = &mut state.ledger.ext.records_to_index;
+                *logged = Some(logged.map_or(left, |logged| logged.min(left)));
+            }
         }
         Applied::Nothing
     }
@@ -185,7 +194,7 @@ fn switch(build: IndexBuild, at: Index, state: &mut GroupState) {
             drop_entries(&Fences::all(), at, state);
         }
         state.ledger.ext.indexed.begin(build, next_revision);
-        state.ledger.ext.sorted_payment = None;
+        (state.ledger.ext.sorted_payment, state.ledger.ext.records_to_index) = (None, None);
     }
 }
 

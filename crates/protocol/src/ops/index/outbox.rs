@@ -9,6 +9,7 @@ use rightlink_wire::Outcome;
 
 use super::IndexCommand;
 use crate::base::codec;
+use crate::cluster::load::Budget;
 use crate::env::Network;
 use crate::message::index::IndexAsk;
 use crate::message::query::{InternalQuery, InternalQueryId};
@@ -22,6 +23,8 @@ pub const ENTRIES_A_QUERY: usize = 256;
 /// Storing so many on three replicas takes as long as sorting a page.
 const ENTRIES_A_PAGE: usize = 128;
 const QUERIES_IN_FLIGHT: usize = 16;
+/// After each refusal in a row, a sorted query may wait twice as many ticks, up to two to this power.
+const MOST_DOUBLINGS: u32 = 3;
 
 /// Returns what a round of so many entries costs, in the pages of the [budget](crate::cluster::load::Budget).
 pub fn cost_of(entries: usize) -> usize {
@@ -37,8 +40,10 @@ pub struct Outbox {
     /// Each with the time from which it is ready.
     paced: VecDeque<(Time, Batch)>,
     ready: VecDeque<Batch>,
+    /// Those of a sort. They go when the [`Budget`] allows, and so do their repeats.
+    sorted: VecDeque<Batch>,
     in_flight: BTreeMap<InternalQueryId, Batch>,
-    /// Their last query stored none of them, so they wait for a tick.
+    /// Their last query stored none of them, so they wait for a tick at least.
     refused: Vec<Batch>,
     entries: usize,
 }
@@ -48,11 +53,19 @@ struct Batch {
     round: u64,
     entries: Entries,
     len: usize,
+    is_sorted: bool,
+    is_repeat: bool,
+    /// How many of its latest queries have stored nothing.
+    refusals: u32,
 }
 
 impl Batch {
     fn of(round: u64, entries: &[&[u8]]) -> Batch {
-        Batch { round, entries: entries.iter().copied().collect(), len: entries.len() }
+        Batch::new(round, entries.iter().copied().collect(), entries.len())
+    }
+
+    fn new(round: u64, entries: Entries, len: usize) -> Batch {
+        Batch { round, entries, len, is_sorted: false, is_repeat: false, refusals: 0 }
     }
 }
 
@@ -60,6 +73,12 @@ impl Outbox {
     /// Returns how much waits. A round that has no entries counts too.
     pub fn len(&self) -> usize {
         self.entries + self.rounds.len()
+    }
+
+    /// Returns how many queries of a sort it has, whether they are in flight or wait.
+    pub fn sorted_queries(&self) -> usize {
+        self.sorted.len()
+            + self.in_flight.values().chain(&self.refused).filter(|batch| batch.is_sorted).count()
     }
 
     /// Adds a round, and the command that will say that it is done. The rounds before it are no longer paced.
@@ -80,7 +99,7 @@ impl Outbox {
     pub fn push_sorted(&mut self, entries: Entries, done: IndexCommand) -> usize {
         let len = entries.iter().count();
         let round = self.begin_round(len, done);
-        self.ready.push_back(Batch { round, entries, len });
+        self.sorted.push_back(Batch { is_sorted: true, ..Batch::new(round, entries, len) });
         len
     }
 
@@ -90,8 +109,23 @@ impl Outbox {
         self.first_round + self.rounds.len() as u64 - 1
     }
 
-    pub fn tick(&mut self) {
-        self.ready.extend(self.refused.drain(..));
+    /// Hundreds of groups may have sorted queries for the same one, so those are sent again after a random time that grows.
+    pub fn tick(&mut self, env: &mut Network) {
+        let is_due = |batch: &mut Batch| {
+            !batch.is_sorted || env.rng.u32(..1 << (batch.refusals - 1).min(MOST_DOUBLINGS)) == 0
+        };
+        for batch in self.refused.extract_if(.., is_due) {
+            if batch.is_sorted { self.sorted.push_front(batch) } else { self.ready.push_back(batch) }
+        }
+    }
+
+    fn next_batch(&mut self, env: &mut Network) -> Option<Batch> {
+        self.ready.pop_front().or_else(|| {
+            self.sorted.front().filter(|_| Budget::allows(env))?;
+            let batch = self.sorted.pop_front()?;
+            Budget::spend(cost_of(if batch.is_repeat { 0 } else { batch.len }), env);
+            Some(batch)
+        })
     }
 
     /// Sends what it may, and proposes the commands of the rounds that are done.
@@ -101,7 +135,7 @@ impl Outbox {
         self.paced.front().into_iter().for_each(|&(ready_at, _)| env.wake_at(ready_at));
         // Otherwise all that waits would be sent and refused in each tick.
         while self.in_flight.len() + self.refused.len() < QUERIES_IN_FLIGHT
-            && let Some(batch) = self.ready.pop_front()
+            && let Some(batch) = self.next_batch(env)
         {
             let ask = match env.format() >= Format::V10 {
                 true => IndexAsk::StorePacked(build, batch.entries.clone()),
@@ -120,19 +154,27 @@ impl Outbox {
     }
 
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
-        let Some(Batch { round, entries, len }) = self.in_flight.remove(&id) else { return };
+        let Some(Batch { round, entries, len, is_sorted, refusals, .. }) = self.in_flight.remove(&id) else {
+            return;
+        };
         let answer = if let Outcome::Admin(answer) = outcome { codec::decode(answer).ok() } else { None };
         let mut is_stored = answer.into_iter().flat_map(Vec::<bool>::into_iter);
         let mut rest = Vec::from_iter(entries.iter().filter(|_| is_stored.next() != Some(true)));
         let stored = len - rest.len();
         self.rounds[(round - self.first_round) as usize].0 -= stored;
         self.entries -= stored;
+        let repeat = |rest: &[&[u8]], refusals| Batch {
+            is_sorted,
+            is_repeat: true,
+            refusals,
+            ..Batch::of(round, rest)
+        };
         if stored == 0 {
             // A query goes by its first entry, whose group may be down while those of the others are not.
             rest.rotate_left(len / 2);
-            self.refused.push(Batch::of(round, &rest));
+            self.refused.push(repeat(&rest, refusals + 1));
         } else if !rest.is_empty() {
-            self.ready.push_front(Batch::of(round, &rest));
+            if is_sorted { &mut self.sorted } else { &mut self.ready }.push_front(repeat(&rest, 0));
         }
     }
 }

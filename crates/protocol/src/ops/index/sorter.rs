@@ -10,13 +10,13 @@ use std::collections::VecDeque;
 use rightlink_tree::{Fences, High, Key, Record, Records, Revision};
 use rightlink_wire::Outcome;
 
-use super::indexer::read_page;
+use super::IndexCommand;
 use super::merge::{Merge, Run};
-use super::outbox::{Outbox, cost_of};
+use super::outbox::Outbox;
 use super::pace::Pace;
-use super::{IndexCommand, entry};
+use super::reading::{OwedPage, read_page};
 use crate::cluster::load::Budget;
-use crate::env::{Env, Network, Storage};
+use crate::env::{Context, Env, Storage};
 use crate::message::query::InternalQueryId;
 use crate::persist::Unread;
 use crate::roster::IndexBuild;
@@ -29,8 +29,9 @@ const RUN_MULTIPLE: usize = 4;
 const PAGE_DIVISOR: usize = 64;
 /// So many queries are merged ahead. It is how far the groups can be apart.
 const READY_QUERIES: usize = 24;
-/// It adds to the outbox only while fewer entries wait there.
-const MOST_WAITING: usize = 8192;
+/// A group has so many queries under way, or fewer if all groups together would then have more than so many. They all send to the
+/// same few groups at a time.
+const QUERIES_UNDER_WAY: (usize, usize) = (8, 192);
 /// One poll takes so many pages through a step, which is under a millisecond.
 const PAGES_A_POLL: usize = 2;
 /// An entry seldom has less.
@@ -128,6 +129,11 @@ impl Sorter {
         (&self.end, 3 * self.read.saturating_sub(self.sent) / 4)
     }
 
+    /// Returns a count that grows with each record that it reads, and with each entry that it sends.
+    pub fn work(&self) -> u64 {
+        self.read + self.sent
+    }
+
     pub fn handle_errand(&mut self, id: InternalQueryId, outcome: &Outcome) {
         self.pace.iter_mut().for_each(|pace| pace.handle_errand(id, outcome));
     }
@@ -164,7 +170,9 @@ impl Sorter {
             let reach = || {
                 if is_merged { High::from_bound(None) } else { High::Key(last.cloned().unwrap_or_default()) }
             };
-            pace.poll(state.group(), reach, env);
+            let next = self.ready.front().and_then(|(entries, _)| entries.iter().next());
+            let is_waiting = may_send && next.is_some_and(|next| !pace.allows(next, env.now));
+            pace.poll(state.group(), reach(), is_waiting, env);
         }
         if may_send {
             self.send(outbox, env);
@@ -200,18 +208,18 @@ impl Sorter {
 
     fn read(&mut self, keys: &Fences, page_bytes: usize, state: &mut GroupState, env: &mut Env) -> usize {
         let most_rows = (PAGES_A_POLL * page_bytes).div_ceil(ENTRY_BYTES) as u32;
-        let Some((records, end)) = read_page(keys, Revision::NONE, most_rows, state, env) else { return 0 };
-        let entries = entry::of_records(records.iter().map(|record| record.key));
+        let page = read_page(keys, Revision::NONE, most_rows, state, env);
+        let Some(OwedPage { entries, records, end }) = page else { return 0 };
         let sorted = entries.sorted();
         let sent =
             sorted.partition_point(|entry| self.resumes_at.as_ref().is_some_and(|next| *entry < &next[..]));
         let piece = records_of(&sorted[sent..]);
-        (self.read, self.sent) = (self.read + records.len() as u64, self.sent + sent as u64);
+        (self.read, self.sent) = (self.read + records as u64, self.sent + sent as u64);
         self.piece_bytes += piece.memory();
         self.pieces.push(Run::in_memory(piece));
         self.unread = end.key().and_then(|end| keys.intersect(&Fences::new(end, None)));
         self.end = end;
-        (records.len() * ENTRY_BYTES).div_ceil(page_bytes).clamp(1, PAGES_A_POLL)
+        (records * ENTRY_BYTES).div_ceil(page_bytes).clamp(1, PAGES_A_POLL)
     }
 
     fn spill(&mut self, page_bytes: usize, env: &mut Env) -> Result<usize, Unread> {
@@ -249,18 +257,17 @@ impl Sorter {
         Ok(filled)
     }
 
-    fn send(&mut self, outbox: &mut Outbox, env: &mut Network) {
+    fn send(&mut self, outbox: &mut Outbox, env: &Context) {
         let now = env.now;
         let may_go = |first: &[u8]| self.pace.as_ref().is_none_or(|pace| pace.allows(first, now));
-        while outbox.len() < MOST_WAITING
+        let most = (QUERIES_UNDER_WAY.1 / env.roster.groups.len()).clamp(1, QUERIES_UNDER_WAY.0);
+        while outbox.sorted_queries() < most
             && self.ready.front().is_some_and(|(entries, _)| entries.iter().take(1).all(may_go))
-            && Budget::allows(env)
         {
             let (entries, last) = self.ready.pop_front().expect("it was just seen");
             let payment = SortedPayment { debt: self.debt, end: self.end.clone(), next: Key::after(&last) };
             let sent = outbox.push_sorted(entries, IndexCommand::PayInPart(self.build, payment));
             (self.sent, self.resumes_at) = (self.sent + sent as u64, Some(last));
-            Budget::spend(cost_of(sent), env);
         }
     }
 }

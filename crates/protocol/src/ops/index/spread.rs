@@ -10,9 +10,9 @@ use std::time::Duration;
 use rightlink_tree::{Fences, Key, Level, Revision};
 use rightlink_wire::{Outcome, index_keys, ordinary_keys};
 
-use super::indexer::read_page;
+use super::IndexCommand;
 use super::outbox::Outbox;
-use super::{IndexCommand, entry};
+use super::reading::{OwedPage, read_page};
 use crate::Time;
 use crate::admin::Chore;
 use crate::env::{Env, Network};
@@ -20,7 +20,10 @@ use crate::message::query::{Ask, InternalQuery, InternalQueryId};
 use crate::roster::IndexBuild;
 use crate::state::{GroupState, Nodes};
 
-/// The groups have so long.
+/// While the cluster has clients, its cuts are this far apart on average. Each is a handoff of which every machine hears, and the
+/// first ones all go to one group.
+const CUT_EVERY: Duration = Duration::from_millis(25);
+/// The last cut has so long.
 const SPAN: Duration = Duration::from_secs(2);
 /// A cluster with less than so many runs of data leaves its index to ordinary moves.
 const FEWEST_RUNS: usize = 16;
@@ -28,8 +31,8 @@ const FEWEST_RUNS: usize = 16;
 const CUTS: (usize, usize) = (128, 2);
 
 pub struct Spreader {
-    /// The leaves from which a record is still to be drawn.
-    unread: Vec<Fences>,
+    /// The leaves from which a record is still to be drawn, each with the time for that.
+    unread: Vec<(Time, Fences)>,
     /// The entries at which the range is still to be cut, and those that have been asked for.
     cuts: Vec<Key>,
     in_flight: BTreeMap<InternalQueryId, Key>,
@@ -44,10 +47,17 @@ impl Spreader {
             return None;
         }
         let runs = (nodes.total().bytes as f32 / env.limits.run_bytes as f32 + env.rng.f32()) as usize;
-        let count = runs.min(CUTS.1.max(CUTS.0 / env.roster.groups.len()));
+        let (groups, now) = (env.roster.groups.len(), env.now);
+        let most = CUTS.1.max(CUTS.0 / groups);
+        let span =
+            if env.load.budget.has_clients() { CUT_EVERY * (most * groups) as u32 } else { Duration::ZERO };
+        let count = runs.min(most);
         let leaves = env.rng.choose_multiple(nodes.overlapping(Level::LEAF, &ordinary_keys()), count);
-        let unread = leaves.into_iter().map(|leaf| leaf.fences().clone()).collect();
-        Some(Spreader { unread, cuts: Vec::new(), in_flight: BTreeMap::new(), until: env.now + SPAN })
+        let unread = leaves
+            .into_iter()
+            .map(|leaf| (now + span.mul_f32(env.rng.f32()), leaf.fences().clone()))
+            .collect();
+        Some(Spreader { unread, cuts: Vec::new(), in_flight: BTreeMap::new(), until: now + span + SPAN })
     }
 
     pub fn is_over(&self, now: Time) -> bool {
@@ -55,9 +65,9 @@ impl Spreader {
     }
 
     pub fn tick(&mut self, build: IndexBuild, outbox: &mut Outbox, state: &mut GroupState, env: &mut Env) {
-        self.unread.retain(|leaf| {
-            let Some((records, _)) = read_page(leaf, Revision::NONE, 1, state, env) else { return true };
-            let entries = entry::of_records(records.iter().map(|record| record.key).take(1));
+        self.unread.retain(|(due_at, leaf)| {
+            let page = (env.now >= *due_at).then(|| read_page(leaf, Revision::NONE, 1, state, env));
+            let Some(OwedPage { entries, .. }) = page.flatten() else { return true };
             self.cuts.extend(entries.iter().map(Key::from));
             // A part without an entry would be absorbed again. The command changes nothing.
             outbox.push(&entries, IndexCommand::Advance(build, Revision::NONE));

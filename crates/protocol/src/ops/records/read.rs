@@ -134,7 +134,7 @@ impl<'a> Reader<'a> {
 
     /// Returns the leaf at `point`, with its fences. In a segment, that is one of its leaves. See [`Nodes::fetch_part`].
     #[inline]
-    pub(super) fn part(
+    pub fn part(
         &mut self,
         point: Point<'_>,
         rows: usize,

@@ -121,7 +121,8 @@ impl Tail {
                 | IndexCommand::Defer(..)
                 | IndexCommand::Pay(..)
                 | IndexCommand::StorePacked(..)
-                | IndexCommand::PayInPart(..),
+                | IndexCommand::PayInPart(..)
+                | IndexCommand::CountDown(..),
             ) => true,
             // The handoff itself says which of its records the index lacks.
             Command::TakeOver { .. } => planted!(FeedTailOutlastsHandoff),

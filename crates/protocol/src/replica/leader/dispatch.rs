@@ -8,6 +8,7 @@ use rightlink_wire::{FailureKind, Op, Write};
 use super::Leader;
 use crate::admin::AdminReply;
 use crate::admin::merge::Mending;
+use crate::cluster::load::Budget;
 use crate::env::{Env, Network};
 use crate::message::index::IndexAsk;
 use crate::message::query::{Answer, Ask, Query};
@@ -160,17 +161,20 @@ impl Leader {
         } else {
             return self.rounds.push(query);
         };
-        if self.index_intake.is_used_up() {
+        // A build's queries are larger, and move on before the planner could follow them.
+        let is_of_build = entries.len() > index::ENTRIES_A_QUERY;
+        if self.index_intake.is_used_up() || (is_of_build && !Budget::admits(env)) {
             let reason = "the index's group is short of time for its clients";
             return env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
+        }
+        if is_of_build {
+            Budget::spend(1, env);
         }
         self.chores.index_sweep.spare(&entries);
         let limits = env.roster.settings.leaf_limits();
         let full = limits.records.min(limits.bytes / (entries.first().map_or(0, |it| it.len()) + 1));
         // Leaves that were cut full would all split at the next entry.
         let most_a_leaf = (full - full / 8).max(1);
-        // A build's queries are larger, and move on before the planner could follow them.
-        let is_of_build = entries.len() > index::ENTRIES_A_QUERY;
         let store = index::storing(
             build,
             entries.into_iter(),
