@@ -69,6 +69,16 @@ pub fn ended_backups(census: &Census) -> impl Iterator<Item = String> {
     })
 }
 
+/// Returns a note for each backup that was being continued when a loss was accepted.
+pub fn backups_ended_by_recovery(census: &Census) -> impl Iterator<Item = String> {
+    census.roster.holds_ended_by_recovery().map(|name| {
+        format!(
+            "The backup {name} cannot be continued, since the cluster has accepted a loss. Keep it, as it may have writes that were \
+             lost. Begin a new one elsewhere, and run `rightlink release {name}`."
+        )
+    })
+}
+
 /// Returns a problem for each hold that has lapsed. Without a retention, that costs its reader nothing.
 pub fn lapsed_holds(census: &Census) -> impl Iterator<Item = String> {
     let holds = census.roster.live_holds().filter(|_| census.roster.has_retention());

@@ -40,6 +40,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(super::proofs::reboots_to_avoid(census))
         .chain(too_few_machines(census))
         .chain(past_losses(census.roster.ranges_at_risk(), census.roster.tables()))
+        .chain(super::expiry::backups_ended_by_recovery(census))
         .chain(super::receipts::unproven_rollbacks(census))
         .chain(twins(census))
         .chain(super::remains::note(census))

@@ -15,7 +15,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, Args { name }: Args) -> Result {
-    if Census::take(&target.fleet()?).await?.roster.hold(&name).is_none() {
+    if !Census::take(&target.fleet()?).await?.roster.lists_hold(&name) {
         return Err(
             Exit::Negative.because(format!("there is no hold `{name}`. `rightlink status` lists them."))
         );

@@ -83,6 +83,19 @@ impl Roster {
         holds.filter(|(_, hold)| RecoveryNumber::before(hold.advanced) >= self.recoveries())
     }
 
+    /// Returns the names of the others. From format 11 on they stay until an operator releases them, or their room is needed.
+    pub fn holds_ended_by_recovery(&self) -> impl Iterator<Item = &str> {
+        let holds = self.ext.holds.iter();
+        holds
+            .filter(|(_, hold)| RecoveryNumber::before(hold.advanced) < self.recoveries())
+            .map(|(name, _)| &name[..])
+    }
+
+    /// Whether there is anything of this name to release.
+    pub fn lists_hold(&self, name: &str) -> bool {
+        self.ext.holds.contains_key(name)
+    }
+
     /// Returns those whose readers can go on.
     pub fn live_holds(&self) -> impl Iterator<Item = (&str, &Hold)> {
         self.holds().filter(|(_, hold)| hold.place != Place::ENDED)
@@ -135,6 +148,10 @@ impl Roster {
         let mut holds = Holds::from_iter(others.map(|(other, &hold)| (other.into(), hold)));
         if holds.len() >= MOST_HOLDS {
             return Err(format!("the cluster has {MOST_HOLDS} holds already. `rightlink release` ends one"));
+        }
+        if self.format() >= Format::V11 {
+            let ended = self.holds_ended_by_recovery().take(MOST_HOLDS - 1 - holds.len());
+            holds.extend(ended.map(|other| (other.into(), self.ext.holds[other])));
         }
         holds.insert(name, new);
         self.ext.holds = holds;

@@ -43,11 +43,16 @@ impl Hold {
         roster.hold(&self.name).is_some()
     }
 
+    /// Whether a recovery has ended it. It then stays as it is, for `status` to report.
+    pub fn has_been_ended_in(&self, roster: &Roster) -> bool {
+        roster.holds_ended_by_recovery().any(|name| name == self.name)
+    }
+
     /// Says so if expiry has not been waiting for this backup.
     pub fn warn_of_lapse(&self, census: &Census) {
         let roster = &census.roster;
         let problem = match roster.hold(&self.name) {
-            _ if !roster.has_retention() => None,
+            _ if !roster.has_retention() || self.has_been_ended_in(roster) => None,
             None => Some("it had no hold, or an operator has released that".into()),
             Some(hold) if hold.place == Place::ENDED => None,
             Some(hold) => census.lapse_of(hold).map(|cause| format!("its hold has lapsed, since {cause}")),
@@ -99,6 +104,9 @@ impl Hold {
         // An earlier release may have made a share of the parcel index alone. It has nothing to wait for, and would never get further.
         if index_keys().encloses(&self.keys) {
             self.release(client).await;
+            return false;
+        }
+        if self.has_been_ended_in(roster) {
             return false;
         }
         let placed = client.place_hold(&self.name, Some(place)).await;

@@ -225,7 +225,7 @@ fn is_in_force(setting: &Setting, before: &Roster, roster: &Roster) -> bool {
         Setting::Retention(retention) => settings.retention == *retention,
         Setting::ParcelIndex(on) => roster.parcel_index().is_on() == *on,
         Setting::MaxHold(span) => roster.max_hold() == *span,
-        Setting::Release(name) => roster.hold(name).is_none(),
+        Setting::Release(name) => !roster.lists_hold(name),
         Setting::Table(name, TableChange::Create { .. } | TableChange::Restore { .. }) => {
             // An earlier table may have had that name.
             roster.tables().named(name).is_some_and(|table| !before.tables().has_dropped(table.id))
