@@ -13,7 +13,7 @@ A backup's parts have the keys of the tree, and only its catalogue says whose th
 | A read of the roster's group, then the leader's status, then its roster | It needs no new request, but no proxy passes those on |
 | **A linearizable read that the roster's leader answers with the roster** | One more kind of listing, from format 11 on. It is sent to the members and the seeds at once, and the first answer counts |
 
-A backup must go on while the roster's group is down, above all before a recovery. The newest roster then stands in, as it does in earlier formats. That could still be stale if the backup's computer is cut off from the majority, so nothing is stored with a record whose table is newer than the catalogue.
+A backup must go on while the roster's group is down, above all before a recovery. The newest roster then stands in, as it does in earlier formats. That could still be stale if the backup's computer is cut off from the majority, so [no such pass counts as whole](bugs/845-backup-takes-an-unconfirmed-roster.md), and nothing is stored with a record whose table is newer than the catalogue.
 
 ## The catalogue of a snapshot
 

@@ -33,6 +33,13 @@ pub enum NoRoster {
     Unanswered(#[from] Error),
 }
 
+/// See [`Fleet::current_roster`].
+pub struct CurrentRoster {
+    pub roster: Roster,
+    /// Its group could have confirmed it, and has not. The group may be down, or may be making changes out of this computer's reach.
+    pub is_in_doubt: bool,
+}
+
 /// The machines of one cluster. No request reaches a machine of another, whatever address it is sent to.
 pub struct Fleet {
     /// The machines that the user named.
@@ -169,9 +176,9 @@ impl Fleet {
 
     /// Returns a roster that has every change from before this call, and is no older than `known`.
     ///
-    /// The roster's group confirms that. If it cannot, or the cluster is in an earlier format, the [newest](Fleet::newest_roster)
-    /// stands in, since a group without a majority makes no changes.
-    pub async fn current_roster(&self, known: &Roster) -> Result<Roster, NoRoster> {
+    /// The roster's group confirms that. If it does not, or the cluster is in an earlier format, the [newest](Fleet::newest_roster)
+    /// stands in.
+    pub async fn current_roster(&self, known: &Roster) -> Result<CurrentRoster, NoRoster> {
         let members = known.members_of(known.home()).iter().filter_map(|&id| known.address_of(id));
         let asked = BTreeSet::from_iter(members.chain(self.seeds.iter().take(SEEDS_AT_ONCE)).cloned());
         let asked = asked.into_iter().filter(|_| known.format() >= Format::V11);
@@ -181,11 +188,12 @@ impl Fleet {
         let mut replies = stream::iter(asked).map(confirm).buffer_unordered(AT_ONCE);
         while let Some(reply) = replies.next().await {
             if let Ok(AdminReply::Roster(roster)) = reply {
-                return Ok(*roster);
+                return Ok(CurrentRoster { roster: *roster, is_in_doubt: false });
             }
         }
         let newest = self.newest_roster().await?;
-        Ok(if newest.recency() < known.recency() { known.clone() } else { newest })
+        let roster = if newest.recency() < known.recency() { known.clone() } else { newest };
+        Ok(CurrentRoster { is_in_doubt: roster.format() >= Format::V11, roster })
     }
 
     /// Returns the newest roster of these machines, if it is a later edition of `known`.

@@ -8,9 +8,14 @@ use rand::seq::SliceRandom;
 use rightlink_client::{Client, Error, FailureKind};
 
 use crate::failure::{Failure, Result};
+use crate::files;
 use crate::patience::Patience;
 use crate::runtime::block_on_threads;
 use crate::target::Target;
+
+/// Beside a socket for each machine, a worker has those of its runtime, and a file with its directory.
+const FILES_OF_A_WORKER: usize = 5;
+const OTHER_FILES: usize = 12;
 
 /// Each worker has a thread and a client of its own, so it may block on a file between its requests.
 pub struct Crew<'a> {
@@ -22,6 +27,13 @@ pub struct Crew<'a> {
 impl<'a> Crew<'a> {
     pub fn new(target: &'a Target, workers: u16) -> Crew<'a> {
         Crew { target, workers: workers.into(), patience: Patience::new(target.timeout) }
+    }
+
+    /// Does with fewer workers if the process cannot open the files that they need in a cluster of so many machines.
+    pub fn among(self, machines: usize) -> Crew<'a> {
+        // The command's own thread has a client too.
+        let threads = files::most().saturating_sub(OTHER_FILES) / (FILES_OF_A_WORKER + machines);
+        Crew { workers: self.workers.min(threads.saturating_sub(1)).max(1), ..self }
     }
 
     /// Does every piece, and returns the results in no order. After a failure no further piece is begun.

@@ -15,5 +15,10 @@ pub fn make_room() {
 
 /// Returns how many files this process can count on.
 pub fn limit() -> usize {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(EXPECTED) as usize
+    most().min(EXPECTED as usize)
+}
+
+/// Returns how many it may open at the most.
+pub fn most() -> usize {
+    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
 }

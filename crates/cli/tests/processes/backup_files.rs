@@ -183,3 +183,18 @@ fn a_manifest_that_miscounts_a_part_is_refused() {
     let said = cluster.run(&format!("restore {}", truthful.path().display())).succeeds();
     assert!(said.contains("Restored 2 records") && !said.contains("already had"), "{said}");
 }
+
+/// Bug 852.
+#[test]
+fn a_backup_and_a_restore_make_do_with_few_open_files() {
+    let (cluster, target) = (Cluster::up(3, ""), Cluster::up(3, ""));
+    let value = "v".repeat(60_000);
+    let lines = String::from_iter((0..1200).map(|n| format!("{},{n},p,{value}\n", n % 20)));
+    run(&mut cluster.command("import"), &lines).succeeds();
+    let path = cluster.dir().join("saved");
+    for (cluster, verb) in [(&cluster, "backup"), (&target, "restore")] {
+        let command = cluster.command(&format!("{verb} {}", path.display()));
+        run(&mut limited("ulimit -n 40", &command), "").succeeds();
+    }
+    assert_eq!(target.run("count").succeeds().replace(',', ""), "1200\n");
+}

@@ -45,3 +45,54 @@ async fn an_increment_saves_the_keys_after_a_long_run_of_ranges_that_are_down() 
     })
     .await;
 }
+
+/// Bug 845. The roster's group has five members. Were three of them only out of the backup's reach, they could be making tables.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_backup_is_whole_while_the_roster_is_not_confirmed_but_the_records_are_stored() {
+    let (cluster, scratch) = (Cluster::up(5, ""), TempDir::new().unwrap());
+    let (client, path) = (cluster.client().await, scratch.path().display());
+    cluster.at_rest(5).await;
+    cluster.run(&format!("backup {path}/continued")).succeeds();
+    let replicas = client.locate("key").await.unwrap().route.replicas;
+    let spared = [0, 1].map(|nth| cluster.node_at(&replicas[nth]));
+    cluster.local.kill(&Vec::from_iter((0..5).filter(|node| !spared.contains(node)))).unwrap();
+    eventually("the key is written", async || client.put("key", "since").await.ok()).await;
+
+    for words in ["continued --incremental", "full"] {
+        until("only the roster is missed", || {
+            let ran = cluster.run(&format!("backup {path}/{words} --timeout 400ms"));
+            assert_ne!(ran.code, Some(0), "{ran:?}");
+            ran.stderr.contains("does not confirm them")
+        })
+        .await;
+    }
+    let partial = cluster.run(&format!("backup {path}/full --partial --timeout 4s"));
+    assert!(partial.stderr.contains("may be missing"), "{partial:?}");
+    for name in ["continued", "full"] {
+        let target = Cluster::up(1, "");
+        target.run(&format!("restore {path}/{name}")).succeeds();
+        assert_eq!(target.run("get key").succeeds(), "since\n");
+    }
+}
+
+/// Bug 849.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_names_a_backup_that_a_recovery_has_ended_and_expiry_does_not_wait_for_it() {
+    let (cluster, scratch) = (Cluster::up(3, ""), TempDir::new().unwrap());
+    let backup = |words: &str| cluster.run(&format!("backup {}/{words}", scratch.path().display()));
+    backup("continued --incremental").succeeds();
+    backup("plain").succeeds();
+    let name = cluster.status()["holds"][0]["name"].as_str().unwrap().to_owned();
+    crate::merges::leave_behind(&cluster).await;
+    crate::merges::recover(&cluster).await;
+    let is_named = || cluster.run("status").stdout.contains(&format!("{name} cannot be continued"));
+    assert!(is_named());
+    for words in ["continued --incremental", "plain --incremental"] {
+        backup(words).fails(2, "cannot be continued");
+    }
+    backup("new --incremental").succeeds();
+    assert!(is_named());
+    assert_eq!(cluster.status()["holds"].as_array().unwrap().len(), 1);
+    cluster.run(&format!("release {name}")).succeeds();
+    assert!(!is_named());
+}

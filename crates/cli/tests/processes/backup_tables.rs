@@ -187,22 +187,44 @@ async fn an_interrupted_restore_finishes_its_point_although_its_table_has_been_m
     }
 }
 
+/// Bug 843.
+#[tokio::test]
+async fn a_restore_that_was_killed_after_making_a_table_fills_it_although_the_backup_has_dropped_it_since() {
+    let (bucket, cluster, target) = (MockBucket::start(), Cluster::up(1, ""), Cluster::up(1, ""));
+    make(&cluster, "loads", "", "load", 10);
+    run(&mut in_bucket(&bucket, &cluster, "backup --incremental"), "").succeeds();
+    let (restore, trap) = restore_until_a_table_is_made(&bucket, &target).await;
+    restore.signal(Signal::KILL);
+    restore.ends();
+    drop(trap);
+    assert_eq!(count(&target, "loads"), Some(0));
+    cluster.run("table drop loads --yes").succeeds();
+    run(&mut in_bucket(&bucket, &cluster, "backup --incremental"), "").succeeds();
+    run(&mut in_bucket(&bucket, &target, "restore"), "").succeeds();
+    assert_eq!(count(&target, "loads"), Some(10));
+}
+
+/// Returns a restore that has made a table, and the trap in which its next read of a part waits.
+async fn restore_until_a_table_is_made(bucket: &Arc<MockBucket>, target: &Cluster) -> (Job, impl Sized) {
+    let hold = || bucket.trap("GET .part", Fault::Hold, ALL);
+    let mut trap = hold();
+    let mut restore = Job::of(in_bucket(bucket, target, "restore --parallel 1"));
+    loop {
+        trap.sprung().await;
+        if restore.said().contains("Created the table") {
+            return (restore, trap);
+        }
+        trap = hold();
+    }
+}
+
 /// Bug 729.
 #[tokio::test]
 async fn a_restore_that_fails_after_making_a_table_says_so() {
     let (bucket, cluster, target) = (MockBucket::start(), Cluster::up(1, ""), Cluster::up(1, ""));
     make(&cluster, "loads", "", "load", 1);
     run(&mut in_bucket(&bucket, &cluster, "backup"), "").succeeds();
-    let hold = || bucket.trap("GET .part", Fault::Hold, ALL);
-    let mut trap = hold();
-    let mut restore = Job::of(in_bucket(&bucket, &target, "restore --parallel 1"));
-    loop {
-        trap.sprung().await;
-        if restore.said().contains("Created the table") {
-            break;
-        }
-        trap = hold();
-    }
+    let (restore, trap) = restore_until_a_table_is_made(&bucket, &target).await;
     bucket.remove(".part");
     drop(trap);
     let (code, said) = restore.ends();

@@ -95,11 +95,7 @@ fn the_file_of_a_rewind_that_ran_out_of_room_can_be_imported() {
     import(&"new".repeat(5000));
     let (file, after) = (cluster.dir().join("saved.json"), cluster.run("scan").succeeds());
     let rewind = cluster.command(&format!("rewind {snapshot} --yes --revert-writes {}", file.display()));
-    let mut limited = std::process::Command::new("bash");
-    limited.args(["-c", r#"trap '' XFSZ; ulimit -f 5000; exec "$@""#, "bash"]);
-    limited.arg(rewind.get_program()).args(rewind.get_args());
-    limited.envs(rewind.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    run(&mut limited, "").fails(4, "cannot write");
+    run(&mut limited("trap '' XFSZ; ulimit -f 5000", &rewind), "").fails(4, "cannot write");
     assert!(cluster.run("scan").succeeds() != after);
     cluster.run(&format!("import {}", file.display())).succeeds();
     assert!(cluster.run("scan").succeeds() == after);

@@ -1,12 +1,13 @@
 //! Finding the roster that goes with some records. A backup takes its tables and its revoked names from that.
 
 use rightlink_census::Fleet;
+use rightlink_census::fleet::CurrentRoster;
 use rightlink_protocol::Format;
 use rightlink_protocol::roster::Roster;
 use rightlink_tree::Revision;
 use rightlink_wire::{ChangePage, TableId};
 
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 
 /// Returns the number of the newest table of which the page has a record, or 0.
 pub fn last_table_in(page: &ChangePage) -> u32 {
@@ -23,16 +24,21 @@ pub fn require_all_tables(page: &ChangePage) -> Result {
 }
 
 /// Returns the roster as it is now. It fails unless that has heard of the `last_table` whose records have been read.
-pub async fn current(fleet: &Fleet, known: &Roster, last_table: u32) -> Result<Roster> {
-    let unread = |cause: &str| {
-        Exit::Refused.because(format!("the tables and the revoked names cannot be read: {cause}"))
-    };
-    let roster = fleet.current_roster(known).await;
-    let roster = roster.map_err(|error| unread(crate::failure::Failure::from(error).reason()))?;
-    if roster.format() >= Format::V10 && roster.tables().last_number() < last_table {
+pub async fn current(fleet: &Fleet, known: &Roster, last_table: u32) -> Result<CurrentRoster> {
+    let current = fleet.current_roster(known).await.map_err(|error| unread(Failure::from(error).reason()))?;
+    if current.roster.format() >= Format::V10 && current.roster.tables().last_number() < last_table {
         return Err(unread("no machine that answers has heard of a new table."));
     }
-    Ok(roster)
+    Ok(current)
+}
+
+/// Returns the failure of a command that has only a roster which [is in doubt](CurrentRoster::is_in_doubt).
+pub fn unconfirmed() -> Failure {
+    unread("the roster's group does not confirm them.")
+}
+
+fn unread(cause: &str) -> Failure {
+    Exit::Refused.because(format!("the tables and the revoked names cannot be read: {cause}"))
 }
 
 /// Whether no table was made or dropped between an `earlier` roster and a `later` one.

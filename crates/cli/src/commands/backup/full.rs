@@ -194,6 +194,7 @@ impl FullCopy<'_> {
                 Ok(())
             })?;
         }
+        let confirmed = block_on(self.confirmed_roster())?;
         let copier = Copier { archive, origin, crew, progress, served, cursor, last_table: 0.into() };
         for (part, reading) in
             crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat()
@@ -208,7 +209,7 @@ impl FullCopy<'_> {
             served.is_some() || gaps_within(&parts, keys).is_empty(),
             "only a partial backup leaves keys out"
         );
-        let roster = block_on(self.current_roster(last_table))?;
+        let roster = block_on(self.current_roster(last_table, confirmed.as_ref(), served.is_some()))?;
         let revocations = Revocations::of(&roster, self.target.credentials()?.as_ref());
         let start = manifest.start.map(|start| conclude(Start { revocations, ..start }, &readings, origin));
         let (start, tables) = (start.transpose()?, Tables::of(&roster));
@@ -225,14 +226,46 @@ impl FullCopy<'_> {
         Ok(parts)
     }
 
-    /// Does as [`catalogue::current`], through an outage.
-    async fn current_roster(&self, last_table: u32) -> Result<Roster> {
+    /// Returns the roster if its group confirms it now. The copy can then be finished even if the cluster fails as it ends.
+    async fn confirmed_roster(&self) -> Result<Option<Roster>> {
+        if self.census.roster.format() < Format::V11 {
+            return Ok(None);
+        }
+        let current = self.target.fleet()?.current_roster(&self.census.roster).await.ok();
+        Ok(current.filter(|current| !current.is_in_doubt).map(|current| current.roster))
+    }
+
+    /// Does as [`catalogue::current`], through an outage. A roster that is in doubt will do if an earlier one was `confirmed` during
+    /// this run, or if the copy `may_be_partial`.
+    async fn current_roster(
+        &self,
+        last_table: u32,
+        confirmed: Option<&Roster>,
+        may_be_partial: bool,
+    ) -> Result<Roster> {
         let (fleet, give_up_at) = (self.target.fleet()?, Instant::now() + self.crew.patience());
         loop {
-            match catalogue::current(&fleet, &self.census.roster, last_table).await {
-                Err(_) if Instant::now() < give_up_at => tokio::time::sleep(RETRY_PAUSE).await,
-                roster => return roster,
+            let failure = match catalogue::current(
+                &fleet,
+                confirmed.unwrap_or(&self.census.roster),
+                last_table,
+            )
+            .await
+            {
+                Ok(current) if !current.is_in_doubt || confirmed.is_some() => return Ok(current.roster),
+                Ok(current) if may_be_partial => {
+                    note(
+                        "Warning: the roster's group is out of reach, so the latest changes of tables and of revoked names may be missing.",
+                    );
+                    return Ok(current.roster);
+                }
+                Ok(_) => catalogue::unconfirmed(),
+                Err(failure) => failure,
+            };
+            if Instant::now() >= give_up_at {
+                return Err(failure);
             }
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 }

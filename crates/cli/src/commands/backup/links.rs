@@ -8,6 +8,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use rightlink_census::fleet::CurrentRoster;
 use rightlink_census::ranges::show_all;
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Reason, Until, Update};
@@ -93,6 +94,10 @@ pub struct Linker<'a> {
     hold: Hold,
     /// Whether the cluster has been counting on this backup: it had a hold, or this command has added to it.
     is_continued: bool,
+    /// Whether the roster's group failed to confirm `roster`. Records are then stored, but no pass is whole.
+    is_roster_in_doubt: bool,
+    /// Whether it ends a full copy for which the operator has accepted that.
+    pub may_be_partial: bool,
     /// Whether it has asked for its hold, so that what the cluster forgets from now on may count against the backup.
     has_asked_for_hold: bool,
     /// Whether that was so as this pass began, and every page has said what has been forgotten.
@@ -126,6 +131,8 @@ impl<'a> Linker<'a> {
                 held_back: Vec::new(),
                 headway: None,
                 roster: census.roster.clone(),
+                is_roster_in_doubt: false,
+                may_be_partial: false,
                 ends_copy: false,
                 has_missed_expired: false,
                 is_continued: hold.is_in(&census.roster),
@@ -219,11 +226,12 @@ impl<'a> Linker<'a> {
         if let Some(at_snapshot) = self.open_snapshot(client).await? {
             match self.read(&at_snapshot, began, true, progress).await {
                 Err(Stop::ForGood(Failure { why: Reason::SnapshotTooOld | Reason::SnapshotGap, .. })) => {}
-                Ok(Pass::Whole) => {
-                    at_snapshot.release_own_snapshot().await;
-                    return Ok(Pass::Whole);
+                pass => {
+                    if pass.is_ok() {
+                        at_snapshot.release_own_snapshot().await;
+                    }
+                    return pass;
                 }
-                other => return other,
             }
         }
         self.read(client, began, false, progress).await
@@ -237,9 +245,9 @@ impl<'a> Linker<'a> {
         }
         for _ in 0..SNAPSHOT_ATTEMPTS {
             let Ok(at_snapshot) = client.at_own_snapshot(&self.tip.chain.keys).await else { break };
-            let Ok(roster) = catalogue::current(&self.fleet, &self.roster, 0).await else { break };
-            let is_unchanged = catalogue::is_unchanged(&self.roster, &roster);
-            self.take_roster(roster)?;
+            let Ok(current) = catalogue::current(&self.fleet, &self.roster, 0).await else { break };
+            let is_unchanged = catalogue::is_unchanged(&self.roster, &current.roster);
+            self.take_roster(current)?;
             if is_unchanged {
                 return Ok(Some(at_snapshot));
             }
@@ -265,9 +273,15 @@ impl<'a> Linker<'a> {
         let (mut pages, mut bytes, mut outage, mut has_read) = (Vec::new(), 0, None, false);
         let mut give_up_at = Instant::now() + INTERVAL;
         // A range that is down may be refused a leaf at a time, and must not keep the others' changes from being stored.
-        while (outage.is_none() || Instant::now() < give_up_at)
-            && let Some(update) = feed.next_update().await.map_err(refused)?
-        {
+        while outage.is_none() || Instant::now() < give_up_at {
+            let update = feed.next_update().await;
+            // It may have taken a hold since the recovery, and expiry would wait for that in vain.
+            if update.as_ref().is_err_and(Error::is_stale_cursor)
+                && !self.hold.has_been_ended_in(&self.roster)
+            {
+                self.hold.release(client).await;
+            }
+            let Some(update) = update.map_err(refused)? else { break };
             let page = match update {
                 Update::Page(page) => *page,
                 Update::HeldBack { keys, error } => {
@@ -351,11 +365,14 @@ impl<'a> Linker<'a> {
     }
 
     /// Also points `fleet` at the machines that the cluster has now, since those that the command was given may leave.
-    fn take_roster(&mut self, roster: Roster) -> std::result::Result<(), Stop> {
+    fn take_roster(
+        &mut self,
+        CurrentRoster { roster, is_in_doubt }: CurrentRoster,
+    ) -> std::result::Result<(), Stop> {
         let named = self.target.fleet().map_err(Stop::ForGood)?;
         let listed = roster.machines.keys().filter_map(|&machine| roster.address_of(machine).cloned());
         let seeds = named.seeds().iter().cloned().chain(listed).collect();
-        (self.fleet, self.roster) = (named.through(seeds), roster);
+        (self.fleet, self.roster, self.is_roster_in_doubt) = (named.through(seeds), roster, is_in_doubt);
         Ok(())
     }
 
@@ -374,13 +391,25 @@ impl<'a> Linker<'a> {
         let is_of_snapshot = is_at_snapshot && last_table <= self.roster.tables().last_number();
         if !is_of_snapshot {
             match catalogue::current(&self.fleet, &self.roster, last_table).await {
-                Ok(roster) => self.take_roster(roster)?,
+                Ok(current) => self.take_roster(current)?,
                 Err(failure) => return Ok(Some(Pass::Refused(failure))),
             }
         }
+        let doubt = complete_to
+            .filter(|_| self.is_roster_in_doubt && !self.may_be_partial)
+            .map(|_| Pass::Partial(catalogue::unconfirmed()));
+        let has_news = |page: &ChangePage| {
+            !page.records.is_empty() || page.removals.iter().any(|it| !it.deleted.is_empty())
+        };
+        if doubt.is_some() && !pages.iter().any(has_news) {
+            return Ok(doubt);
+        }
         let credentials = self.target.credentials().map_err(Stop::ForGood)?;
         self.is_outdated = true;
-        let point = Point { complete_to: complete_to.unwrap_or(point.complete_to), ended: SystemTime::now() };
+        let point = Point {
+            complete_to: complete_to.filter(|_| doubt.is_none()).unwrap_or(point.complete_to),
+            ended: SystemTime::now(),
+        };
         let (causes, reported) = (reported::causes(&pages), reported::expiry_after(&self.tip.link, &pages));
         let first = (self.becomes_exact && complete_to.is_some())
             .then_some(Exceptions { dated_before: reported.expired_before, has_given_up: false });
@@ -430,7 +459,7 @@ impl<'a> Linker<'a> {
         self.added.has_deletes |= !self.tip.link.replaced.is_empty();
         self.added.records += self.tip.link.parts.iter().map(|part| part.entry.records).sum::<u64>();
         self.added.bytes += self.tip.link.parts.iter().map(|part| part.entry.bytes).sum::<u64>();
-        Ok(None)
+        Ok(doubt)
     }
 }
 

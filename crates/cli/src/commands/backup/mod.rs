@@ -82,6 +82,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         cuts.retain(|cut| !index_keys().contains(cut) && (args.share.is_none() || !divides_partition(cut)));
         Ok((census, cuts))
     })?;
+    let crew = crew.among(census.roster.machines.len());
     let continues = args.incremental || args.follow;
     let slot = match args.share {
         Some(share) => root.join(share, census.roster.cluster, &cuts)?,
@@ -125,7 +126,7 @@ pub fn run(target: &Target, args: Args) -> Result {
         return Ok(());
     }
     let mut linker = Linker::new(archive, target, &census, &crew)?;
-    linker.ends_copy = !continues;
+    (linker.ends_copy, linker.may_be_partial) = (!continues, args.partial);
     if was_finished {
         linker.warn_of_lapse(&census);
     }

@@ -336,14 +336,21 @@ impl<'a> Placement<'a> {
 
     /// Returns the cluster's keys that the backup says nothing of, which are those of its other tables.
     pub fn unsaved(&self) -> Vec<Fences> {
+        self.unsaved_tables().map(|own| own.id.keys()).collect()
+    }
+
+    pub fn name_unsaved_tables(&self) {
+        for Table { name, .. } in self.unsaved_tables() {
+            note(format!(
+                "The cluster's table `{name}` is not in this point of the backup, and has been left empty."
+            ));
+        }
+    }
+
+    fn unsaved_tables(&self) -> impl Iterator<Item = &Table> {
         let is_saved =
             |name: &str| self.for_strays == Some(name) || self.saved_tables().any(|table| table.name == name);
-        self.own
-            .iter()
-            .flat_map(Catalogue::iter)
-            .filter(|own| !is_saved(&own.name))
-            .map(|own| own.id.keys())
-            .collect()
+        self.own.iter().flat_map(Catalogue::iter).filter(move |own| !is_saved(&own.name))
     }
 
     /// Returns the cluster's tables, with those that have been made for the backup's.
@@ -397,6 +404,16 @@ impl<'a> Placement<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether one of the cluster's `own` tables has the name of one that a backup had at an `earlier` point, and dropped by a `later` one.
+pub fn has_dropped_table<'a>(
+    mut own: impl Iterator<Item = &'a Table>,
+    earlier: Option<Catalogue>,
+    later: Option<Catalogue>,
+) -> bool {
+    let Some((earlier, later)) = earlier.zip(later) else { return false };
+    own.any(|own| earlier.named(&own.name).is_some_and(|table| later.has_dropped(table.id)))
 }
 
 async fn has_scans_before(micros: u64, client: &Client) -> Result<bool> {

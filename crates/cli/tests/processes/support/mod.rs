@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 pub use cluster::{Cluster, move_edge, move_leaf};
 pub use http::{fetch, fetch_with};
 pub use load::{Load, Records, all_records, assert_holds_exactly, key, put_all, value_of};
-pub use program::{BINARY, Ran, Service, rightlink, run};
+pub use program::{BINARY, Ran, Service, limited, rightlink, run};
 pub use raw::{RawConnection, forward};
 
 /// Long enough for a busy machine with two cores.

@@ -66,3 +66,12 @@ impl Drop for Service {
         _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
+
+/// Returns the same command, run by a shell that first sets these `limits`.
+pub fn limited(limits: &str, command: &Command) -> Command {
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &format!(r#"{limits}; exec "$@""#), "bash"]);
+    shell.arg(command.get_program()).args(command.get_args());
+    shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    shell
+}
