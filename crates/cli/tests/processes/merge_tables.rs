@@ -55,6 +55,11 @@ async fn a_lost_table_gets_its_number_back_and_a_lost_drop_counts_as_a_delete() 
 
 /// Gives these nodes empty disks, starts them with those that are `returning`, and accepts the loss.
 async fn lose_disks(cluster: &Cluster, lost: &[usize], returning: &[usize]) {
+    accept_loss_of_disks(cluster, lost, returning).await;
+    cluster.at_rest(cluster.local.nodes().len()).await;
+}
+
+async fn accept_loss_of_disks(cluster: &Cluster, lost: &[usize], returning: &[usize]) {
     cluster.local.kill(lost).unwrap();
     lost.iter().for_each(|&node| fs::remove_dir_all(cluster.local.data_dir(node)).unwrap());
     cluster.local.start(&[lost, returning].concat()).unwrap();
@@ -62,7 +67,6 @@ async fn lose_disks(cluster: &Cluster, lost: &[usize], returning: &[usize]) {
         advised_command(cluster).is_some_and(|it| cluster.run(&it).code == Some(0))
     })
     .await;
-    cluster.at_rest(cluster.local.nodes().len()).await;
 }
 
 /// Bug 824. The first recovery undoes the drop, and does not put the table's leaf at risk.
@@ -166,6 +170,12 @@ async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() 
     .await;
     cluster.local.stop(&[1]).unwrap();
     cluster.local.start(&[1]).unwrap();
+    save_and_merge_remains(&cluster, &place).await;
+    assert_eq!(contents(&cluster, "loads"), format!("{key} confirmed"));
+    assert_eq!(contents(&cluster, "recovered-4"), "ann new");
+}
+
+async fn save_and_merge_remains(cluster: &Cluster, place: &TempDir) {
     until("the remains are saved", || {
         let status = cluster.run("status").stdout;
         let words = status.split('`').find_map(|text| text.strip_prefix("rightlink remains "));
@@ -183,8 +193,34 @@ async fn the_remains_of_a_table_that_the_survivor_never_heard_of_are_restored() 
             ))
             .succeeds();
     }
-    assert_eq!(contents(&cluster, "loads"), format!("{key} confirmed"));
-    assert_eq!(contents(&cluster, "recovered-4"), "ann new");
+}
+
+/// Bug 846. In format 10, the merge of a backup gives a lost table another number.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn remains_that_are_saved_after_the_merge_of_a_backup_go_into_the_table_that_it_has_made() {
+    let (cluster, place) = (Cluster::of_release(release::FORMAT_10), TempDir::new().unwrap());
+    let backup = format!("{}/saved", cluster.dir().display());
+    cluster.at_rest(4).await;
+    cluster.local.stop(&[3]).unwrap();
+    run_all(
+        &cluster,
+        &["table create lost --key bytes", "put --table lost a saved", &format!("backup {backup}")],
+    );
+    run_all(&cluster, &["put --table lost b since"]);
+    let location = cluster.run("locate --json --table lost b").json();
+    let members = location["replicas"].as_array().unwrap().iter();
+    let mut holders = Vec::from_iter(members.map(|address| cluster.node_at(address.as_str().unwrap())));
+    holders.retain(|&node| node != 3);
+    until("every replica that runs has it", || cluster.run("check --json").json()["replicas_behind"] == 0)
+        .await;
+    cluster.local.stop(&holders[..1]).unwrap();
+    accept_loss_of_disks(&cluster, &Vec::from_iter((0..3).filter(|&node| node != holders[0])), &[3]).await;
+    run_all(&cluster, &[&format!("restore {backup} --merge")]);
+
+    cluster.local.start(&holders[..1]).unwrap();
+    save_and_merge_remains(&cluster, &place).await;
+    assert_eq!(contents(&cluster, "lost"), "a saved b since");
+    assert!(!cluster.run("table list").succeeds().contains("recovered"));
 }
 
 /// Bug 725.

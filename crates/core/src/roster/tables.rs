@@ -147,11 +147,21 @@ impl Catalogue {
         tables.filter(|table| self.overlooks(table.id)).cloned().collect()
     }
 
-    /// Lists a lost table again, in the catalogue of some remains. It stays unnamed if another table has its name.
+    /// Lists a lost table again, in the catalogue of some remains. It stays unnamed if an older table, or one of another kind, has its name.
+    ///
+    /// A namesake that was made after the loss, as by the merge of a backup, is the one that takes its records. So that makes way
+    /// here, and does not count as dropped.
     pub fn recall(&mut self, table: &Table) {
-        if self.overlooks(table.id) && self.named(&table.name).is_none() {
-            self.insert(table.clone());
+        let namesake = self.named(&table.name).map(|it| it.id);
+        let is_successor = |id: TableId| id.number() > table.id.number() && id.kind() == table.id.kind();
+        if !self.overlooks(table.id) || !namesake.is_none_or(is_successor) {
+            return;
         }
+        if let Some(id) = namesake {
+            self.tables.remove(&id);
+            self.overlooked.push(id.number()..id.number() + 1);
+        }
+        self.insert(table.clone());
     }
 
     fn insert(&mut self, table: Table) {
