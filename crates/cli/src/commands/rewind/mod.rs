@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use rightlink_client::{
-    Client, Condition, Difference, Error, FailureKind, Pages, Scan, ScanRange, SnapshotId,
+    Client, Condition, Difference, Error, FailureKind, Pages, Scan, ScanRange, Selection, SnapshotId,
 };
 use rightlink_tree::{Fences, Rows};
 
@@ -149,14 +149,18 @@ impl Rewind {
     }
 
     async fn next_page(&self, pages: &mut Pages) -> Result<Option<Rows>> {
-        pages.next_page().await.map_err(|stopped| match stopped.error {
-            Error::Refused { kind: Some(FailureKind::DiskFull), reason } => {
-                self.lack_of_room(&format!("{}.", &*reason))
+        match pages.next_page().await.map_err(|stopped| stopped.error) {
+            Err(Error::Refused { kind: Some(FailureKind::DiskFull), reason }) => {
+                // The history may have gone already, and then no room would help.
+                let keys = Selection { keys: self.keys.clone(), ..Selection::default() };
+                self.client.at(self.snapshot).count(keys).await?;
+                Err(self.lack_of_room(&format!("{}.", &*reason)))
             }
-            error => error.into(),
-        })
+            page => Ok(page?),
+        }
     }
 
+    /// The caller must just have read all the keys at the snapshot.
     fn lack_of_room(&self, problem: &str) -> Failure {
         let id = self.snapshot;
         Exit::Refused.because(format!(
