@@ -16,7 +16,8 @@ All four are still listed as voters, so only the code that counts them had to be
 | Who counts | Why it still holds |
 |---|---|
 | `Membership::has_majority`, for reads, leases and clocks | It knows the exchange |
-| Thrifty replication, the proof of a disk, a recovery's plan and `status` | They want three of four, which is a majority of both halves. That errs toward waiting |
+| Thrifty replication and the proof of a disk | They want three of four, which is a majority of both halves. That errs toward waiting |
+| A recovery's plan and `status` | They wanted three of four too, which [advised a needless recovery](bugs/848-recovery-is-advised-during-an-exchange.md). They now know the exchange |
 | The proven half | It already demands that the old three's majorities are met, and every joint majority has one of those |
 | The lineage, which ends if a majority may have gone back | It now counts the old three |
 

@@ -74,12 +74,16 @@ impl<'a> Group<'a> {
         replicas.filter(move |&(machine, replica)| voters.contains(&machine) && is_sound(machine, replica))
     }
 
+    pub fn is_sound(&self, voter: MachineId) -> bool {
+        self.sound().any(|(machine, _)| machine == voter)
+    }
+
     pub fn sound_members(&self) -> usize {
         self.sound().count()
     }
 
     pub fn is_electing(&self) -> bool {
-        self.leader().is_none() && !self.is_out_of_sight && self.sound_members() >= self.majority()
+        self.leader().is_none() && !self.is_out_of_sight && self.has_majority(|voter| self.is_sound(voter))
     }
 
     /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are. A group
@@ -111,8 +115,11 @@ impl<'a> Group<'a> {
             || self.out_of_touch().next().is_some()
     }
 
-    pub fn majority(&self) -> usize {
-        self.voters().len() / 2 + 1
+    /// Whether the voters that agree are enough to decide. While two change places, the two that stay are.
+    pub fn has_majority(&self, agrees: impl Fn(MachineId) -> bool) -> bool {
+        let mut membership = self.freshest().map(ReplicaStatus::membership).unwrap_or_default();
+        membership.voters = self.voters().to_vec();
+        membership.has_majority(agrees)
     }
 
     /// For how long its leader has not heard a member.

@@ -49,9 +49,9 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     for group in stopped.iter().filter(|group| remains::awaiting_choice(group, census).is_empty()) {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
-            Remedy::Vouch { mut disks, disks_needed } => {
+            Remedy::Vouch { mut disks, others } => {
                 disks.retain(|machine| !withheld.contains(machine));
-                if disks.len() >= disks_needed {
+                if group.has_majority(|voter| others.contains(&voter) || disks.contains(&voter)) {
                     vouchable.extend(disks);
                 }
             }
@@ -88,8 +88,8 @@ pub fn advice(census: &Census) -> Vec<Advice> {
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
 pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
     let needs_hung_disk = |group: &Group| {
-        let hung = group.sound().filter(|&(machine, _)| census.has_hung_disk(machine)).count();
-        hung > 0 && group.sound_members() - hung < group.majority()
+        group.sound().any(|(machine, _)| census.has_hung_disk(machine))
+            && !group.has_majority(|voter| group.is_sound(voter) && !census.has_hung_disk(voter))
     };
     census.groups().into_iter().filter(|group| group.is_unavailable() || needs_hung_disk(group)).collect()
 }
@@ -98,8 +98,8 @@ pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
 enum Remedy {
     /// Enough of its voters count already, or will without help.
     Wait,
-    /// These disks need an operator's word. A word for fewer than `disks_needed` of them makes no majority.
-    Vouch { disks: Vec<MachineId>, disks_needed: usize },
+    /// These disks need an operator's word. With it, they make a majority with the `others`.
+    Vouch { disks: Vec<MachineId>, others: Vec<MachineId> },
     /// Too few of its voters still have their data.
     AcceptLoss,
 }
@@ -121,25 +121,26 @@ impl Remedy {
 
     /// The remedy if only the machines that pass `is_present` can help.
     fn among(group: &Group, census: &Census, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
-        let (mut unaided, mut unsure, mut disks) = (0, 0, Vec::new());
+        let (mut unaided, mut unsure, mut disks) = (Vec::new(), Vec::new(), Vec::new());
         let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
         for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
             if receipts::lacks_for_good(replica, group, is_present) {
                 continue;
             }
             match is_stuck(&replica.proof, is_present) {
-                None if census.lacks_roster_proof(machine) => unsure += 1,
-                None => unaided += 1,
+                None if census.lacks_roster_proof(machine) => unsure.push(machine),
+                None => unaided.push(machine),
                 Some(Disk::Intact) => disks.push(machine),
                 Some(Disk::LostData) => {}
             }
         }
-        if unaided >= group.majority() {
+        let others = [&unaided[..], &unsure].concat();
+        if group.has_majority(|voter| unaided.contains(&voter)) {
             Remedy::Wait
-        } else if unaided + unsure >= group.majority() {
-            Remedy::Vouch { disks: Vec::new(), disks_needed: 0 }
-        } else if unaided + unsure + disks.len() >= group.majority() {
-            Remedy::Vouch { disks, disks_needed: group.majority() - unaided - unsure }
+        } else if group.has_majority(|voter| others.contains(&voter)) {
+            Remedy::Vouch { disks: Vec::new(), others }
+        } else if group.has_majority(|voter| others.contains(&voter) || disks.contains(&voter)) {
+            Remedy::Vouch { disks, others }
         } else {
             Remedy::AcceptLoss
         }

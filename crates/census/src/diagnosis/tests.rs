@@ -144,6 +144,27 @@ fn a_lost_majority_names_the_machines_to_bring_back() {
     assert!(!text.contains("vouch"), "{text}");
 }
 
+/// Bug 848.
+#[test]
+fn a_word_for_the_two_that_stay_will_do_while_two_other_voters_change_places() {
+    use rightlink_protocol::base::raft::Exchange;
+
+    let (leaver, newcomer) = (MEMBERS[2], MachineId(4));
+    for exchange in [Some(Exchange { leaver, newcomer }), None] {
+        let mut census = census([awaiting_third(false), awaiting_third(false), None], false);
+        for presence in census.machines.values_mut() {
+            if let Presence::Up(status) = presence {
+                status.replicas[0].voters.push(newcomer);
+                status.replicas[0].ext.exchange = exchange;
+            }
+        }
+        let advice = advice(&census);
+        let vouches = advice.contains(&Advice::Vouch { machines: MEMBERS[..2].into() });
+        let accepts_loss = advice.iter().any(|advice| matches!(advice, Advice::AcceptLoss { .. }));
+        assert_eq!((vouches, accepts_loss), (exchange.is_some(), exchange.is_none()), "{advice:?}");
+    }
+}
+
 #[test]
 fn after_a_power_cut_the_operator_is_given_the_command() {
     let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);

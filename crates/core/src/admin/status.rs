@@ -10,6 +10,7 @@ use super::traffic::Traffic;
 use super::{Counters, Coverage, Ending, Position};
 use crate::base::extension::extension;
 use crate::base::ids::HandoffNumber;
+use crate::base::raft::{Exchange, Membership};
 use crate::roster::{ElectorId, RecoveryNumber, Standing, is_roster_group};
 use crate::storage::{FileTrouble, WatermarkPlace};
 use crate::{Condition, Index, MachineId, Start, Symptom, Term, TimeOfDay};
@@ -211,6 +212,8 @@ extension! {
         141 => pub has_only_its_log: bool,
         /// Its counter of revisions, from format 10 on.
         142 => pub last_revision: rightlink_tree::Revision,
+        /// The two voters that are changing places, if any are. Needs format 11.
+        143 => pub exchange: Option<Exchange>,
     }
 }
 
@@ -233,6 +236,13 @@ pub struct IndexStatus {
 }
 
 impl ReplicaStatus {
+    /// Returns as much of its membership as says who makes a majority.
+    pub fn membership(&self) -> Membership {
+        let mut membership = Membership { voters: self.voters.clone(), ..Membership::default() };
+        membership.ext.exchange = self.ext.exchange;
+        membership
+    }
+
     /// Why its group could not go on at once without one of its mates, as far as this replica knows.
     pub fn unreadiness(&self) -> Option<&'static str> {
         match self.proof {

@@ -204,10 +204,25 @@ impl View {
         })
     }
 
+    fn furthest(&self, group: GroupId) -> Option<&ReplicaStatus> {
+        self.replicas(group).map(|(_, replica)| replica).max_by_key(|replica| replica.applied)
+    }
+
+    /// Whether the voters that answered, and whose replicas pass this test, are a majority.
+    fn has_majority(&self, group: GroupId, counts: impl Fn(&ReplicaStatus) -> bool) -> bool {
+        let mut membership = self.furthest(group).map(ReplicaStatus::membership).unwrap_or_default();
+        membership.voters = self.voters(group).to_vec();
+        membership.has_majority(|voter| {
+            self.replicas(group).any(|(machine, replica)| {
+                machine == voter && replica.voters.contains(&voter) && counts(replica)
+            })
+        })
+    }
+
     /// The voters according to the replica that has come furthest, or else according to the roster.
     fn voters(&self, group: GroupId) -> &[MachineId] {
-        let furthest = self.replicas(group).map(|(_, replica)| replica).max_by_key(|replica| replica.applied);
-        let logged = furthest.map(|replica| &replica.voters[..]).filter(|voters| !voters.is_empty());
+        let logged =
+            self.furthest(group).map(|replica| &replica.voters[..]).filter(|voters| !voters.is_empty());
         logged.unwrap_or(self.roster.members_of(group))
     }
 
@@ -218,13 +233,12 @@ impl View {
             return if is_known { Ok(()) } else { Err(format!("there is no group {group}")) };
         }
         self.check_one_history(group)?;
-        let voters = self.voters(group);
-        let sound =
-            self.voting_replicas(group).filter(|replica| replica.proof == ProofStatus::Proven).count();
-        if 2 * sound > voters.len() {
+        let is_sound = |replica: &ReplicaStatus| replica.proof == ProofStatus::Proven;
+        if self.has_majority(group, is_sound) {
             return Err(format!(
-                "group {group} has lost nothing: {sound} of its {} replicas answer, and have sound disks",
-                voters.len()
+                "group {group} has lost nothing: {} of its {} replicas answer, and have sound disks",
+                self.voting_replicas(group).filter(|replica| is_sound(replica)).count(),
+                self.voters(group).len()
             ));
         }
         Ok(())
@@ -250,13 +264,12 @@ impl View {
 
     /// Returns the groups of the tree that lack a majority even if every disk counts that is not known to have lost data.
     pub fn groups_without_intact_majority(&self) -> BTreeSet<GroupId> {
-        let intact = |group| {
-            self.intact_replicas(group)
-                .filter(|replica| !replica.lacks_for_good(self.intact_replicas(group)))
-                .count()
+        let is_lost = |&group: &GroupId| {
+            let is_intact = |replica: &ReplicaStatus| {
+                !replica.is_forgetful && !replica.lacks_for_good(self.intact_replicas(group))
+            };
+            !is_roster_group(group) && !self.has_majority(group, is_intact)
         };
-        let is_lost =
-            |&group: &GroupId| !is_roster_group(group) && 2 * intact(group) <= self.voters(group).len();
         self.roster.groups.keys().copied().filter(is_lost).collect()
     }
 

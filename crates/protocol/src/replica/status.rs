@@ -93,6 +93,7 @@ impl Replica {
             ext: crate::admin::ReplicaStatusExt {
                 lacks_witnessed: unmet.map(|receipt| receipt.position),
                 has_only_its_log: false,
+                exchange: consensus.membership().ext.exchange,
                 index_brake: self.index_brake(env),
                 index: self.leader.as_ref().and_then(|leader| leader.index_status(&self.core, env)),
                 last_revision: Some(state.ledger.last_revision())

@@ -29,8 +29,8 @@ impl Survey {
     pub async fn take(fleet: &Fleet) -> Result<Survey> {
         let census = Census::take(fleet).await?;
         let is_stopped = |group: &Group| {
-            let able = group.sound().filter(|&(machine, _)| !census.lacks_roster_proof(machine));
-            group.is_unavailable() && able.count() < group.majority()
+            group.is_unavailable()
+                && !group.has_majority(|voter| group.is_sound(voter) && !census.lacks_roster_proof(voter))
         };
         let is_roster_stopped =
             census.groups().iter().any(|group| group.id == census.roster.home() && is_stopped(group));

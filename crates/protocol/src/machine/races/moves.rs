@@ -2,6 +2,7 @@
 
 use rightlink_wire::Outcome;
 
+use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get, put};
 use crate::MachineId;
 use crate::admin::AdminRequest;
@@ -41,6 +42,27 @@ fn the_two_that_stay_serve_without_the_leaver_and_the_newcomer() {
         assert_eq!(trio.call(follower, put("new")), Outcome::Written);
         assert!(!membership(&trio, follower).includes(leaver));
     }
+}
+
+/// Bug 848. The newcomer's computer is back with an empty disk, so a majority of the machines is up.
+#[test]
+fn the_two_that_stay_report_the_exchange_after_a_reboot_and_serve_once_they_are_vouched_for() {
+    let (mut trio, [leader, follower, leaver]) = in_mid_move();
+    trio.run_ms(100);
+    trio.suspend(leaver);
+    trio.disk(NEWCOMER).restore(Disk::default());
+    [leader, follower].into_iter().for_each(|id| trio.disk(id).reboot());
+    [leader, follower, NEWCOMER].into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(3000);
+    let replicas = trio.machine(leader).status().replicas;
+    let replica = replicas.iter().find(|replica| replica.group == GROUP).unwrap();
+    assert!(replica.voters.len() == 4 && replica.leader.is_none(), "{replica:?}");
+    assert!(replica.membership().has_majority(|voter| voter == leader || voter == follower));
+    trio.hold(|_| false);
+    [leader, follower].into_iter().for_each(|id| drop(trio.ask(id, &AdminRequest::Vouch).unwrap()));
+    trio.run_ms(5000);
+    assert_eq!(trio.call(follower, get()), found("old"));
+    assert_eq!(trio.call(follower, put("new")), Outcome::Written);
 }
 
 /// They would be a majority of the voters before the move, or of those after it, but not of both.
