@@ -1,15 +1,15 @@
 # Bug 841: the drain of a dead node fills the disk that it shared
 
-Status: open. It is what is left of [bug 808](808-repair-fills-shared-disks.md), and `d796e2ab` has it too.
+Status: fixed.
 
-**Found by** an independent test of the fixes to room on disks, on real processes.
+**Found by** an independent test of the fixes to room on disks, on real processes. It is what was left of [bug 808](808-repair-fills-shared-disks.md), and `d796e2ab` has it too.
 
-**How it showed.** Three hosts ran two nodes each, and the first host's disk had 35 MiB above its reserve. One of its nodes died, and was drained before `repair-after`. Its 85 MiB were copied to the other node of that disk, which was then full, although the other hosts had room. Both of the other members of each group went on serving, and no put failed.
-Where the disk had less free than twice the dead node's data, the drain was refused for lack of room instead. A drain after the repair succeeded, and filled nothing.
+**How it showed.** Three hosts ran two nodes each, and the first host's disk had 35 MiB above its reserve. One of its nodes died, and was drained at once. Its 85 MiB were copied to the other node of that disk, which was then full, although the other hosts had room.
 
-**Cause,** by reading. A dead node's files stay when its seats go. `Layout::of` allows for that only once the machine is `missing`, which it is not before `repair-after`. Until then, each seat that leaves it counts as room that its disk has gained.
-`drain` asks for twice the size of the copies, but counts the reserve as free. So it lets such a plan pass only if the copies are smaller than the reserve, which is at most 512 MiB. Larger ones are refused.
+**Cause.** A dead node's files stay when its seats go. The planner allowed for that only once the machine was reported missing, which takes up to five seconds. Until then, each seat that left it counted as room that its disk had gained.
 
-**A fix to try.** Have the drain of a silent machine mark it as missing, in the forecast too.
+**Fix.** From format 11 on, the planner treats the files of any machine that is being drained as another program's. Their room counts once its neighbours have measured it. We first meant to have the command mark a silent machine as missing, but that would not cover one that dies during its drain.
 
-**Test.** `tests/known-issues/841-drain-of-a-dead-node-fills-its-disk.py` filled the disk in two runs of three, and in the one run with `d796e2ab`. In the third, the drain was refused.
+**Cost.** The drain of a live node on a nearly full shared disk may send a replica to another host, from which it returns later.
+
+**Test.** `the_drain_of_a_node_that_is_not_missing_yet_does_not_count_on_the_room_of_its_files` in `roster/capacity/tests.rs`, and `tests/known-issues/fixed/841-drain-of-a-dead-node-fills-its-disk.py`.

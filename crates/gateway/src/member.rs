@@ -7,7 +7,7 @@ use rightlink_census::merge;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, MachineStatusExt, ReplicaStatus};
-use rightlink_protocol::roster::{GroupEntry, Roster, Stage, is_roster_group};
+use rightlink_protocol::roster::{GroupEntry, Room, Roster, Stage, is_roster_group};
 use rightlink_wire::shard_address;
 use tokio::sync::Mutex;
 
@@ -105,6 +105,22 @@ impl Member {
                 })
             })
             .or_else(|| trail_unreadiness(&self.status.ext, self.status.disk_full).map(String::from))
+            .or_else(|| {
+                self.is_carried_by_mates()
+                    .then(|| "its disk is full, so its groups take puts only while the others run".into())
+            })
+    }
+
+    /// Whether its disk is full, and some group of its own takes puts all the same. If none does, then stopping a mate takes nothing
+    /// away, and clients must still find a machine for their reads and deletes.
+    fn is_carried_by_mates(&self) -> bool {
+        let has_room =
+            |mate| self.roster.machines.get(&mate).is_some_and(|entry| entry.room != Room::LittleDisk);
+        self.status.disk_full
+            && self.seats().any(|(me, replica)| {
+                replica.voters.contains(&me)
+                    && replica.membership().has_majority(|voter| voter != me && has_room(voter))
+            })
     }
 }
 

@@ -1,4 +1,4 @@
-"""A disk is full while the audit trail grows. Its machine restarts, and must be ready.
+"""A disk is full while the audit trail grows. Its machine restarts, and only its disk may keep it from being ready (bug 850).
 
 There are too few deletes for its replica to lag. With `behind` there are thousands, so it lags, and must not be ready (bug 789).
 """
@@ -10,6 +10,7 @@ import contextlib
 import subprocess
 import sys
 import time
+import urllib.error
 import urllib.request
 from pathlib import Path
 
@@ -24,10 +25,21 @@ def fill(disk):
             other.write(bytes(1 << 20))
 
 
+def probe(site):
+    """Returns "ready", or why the machine is not."""
+    try:
+        urllib.request.urlopen(f"http://{site.address['c']}/readyz")
+        return "ready"
+    except urllib.error.HTTPError as refusal:
+        return refusal.read().decode()
+    except OSError as error:
+        return str(error)
+
+
 def is_ready(site):
-    with contextlib.suppress(OSError):
-        return urllib.request.urlopen(f"http://{site.address['c']}/readyz").status == 200
-    return False
+    """Says whether it is, but for its disk. That is the last reason that it would give."""
+    answer = probe(site)
+    return answer == "ready" or "its disk is full" in answer
 
 
 with Site() as site, contextlib.ExitStack() as mounts:
@@ -48,10 +60,12 @@ with Site() as site, contextlib.ExitStack() as mounts:
         site.start("c")
         site.until(lambda: "is behind the other replicas" in site.cli("status").stdout, "it was not said to lag again")
         judge(is_ready(site), "the machine is ready", "the machine is not ready")
-    site.until(lambda: is_ready(site), "the machine was not ready before its restart")
+    site.until(lambda: "its disk is full" in probe(site), "the machine did not say before its restart that its disk is full")
     site.kill("c")
     site.start("c")
     deadline = time.monotonic() + 30
     while not (ready := is_ready(site)) and time.monotonic() < deadline:
         time.sleep(0.2)
+    (disk / "other").unlink()
+    site.until(lambda: probe(site) == "ready", "the machine was not ready once it had room")
     judge(not ready, "the machine is not ready", "the machine is ready")

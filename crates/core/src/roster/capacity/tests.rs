@@ -60,6 +60,22 @@ fn a_repair_uses_the_free_space_of_a_shared_disk_only_once_and_leaves_some_for_p
     assert!(gained.iter().all(|bytes| (20 * MIB..40 * MIB).contains(bytes)), "{gained:?}");
 }
 
+/// Bug 841.
+#[test]
+fn the_drain_of_a_node_that_is_not_missing_yet_does_not_count_on_the_room_of_its_files() {
+    let (mut before, dead) = (cluster(2, 1, |_| 10 * MIB, 1000 * MIB), MachineId(1));
+    for id in Vec::from_iter(before.sharing_disk_with(dead)) {
+        let space = Space { headroom: 25 * MIB, ..before.machines[&id].ext.space.unwrap() };
+        before.apply_all([Change::Measure(id, Measurements { space, groups: Vec::new() })]);
+    }
+    let neighbour = before.sharing_disk_with(dead).find(|&id| id != dead).unwrap();
+    let seats =
+        |roster: &Roster| roster.tree_groups().filter(|(_, it)| it.members.contains(&neighbour)).count();
+    let after = before.after_draining([dead]);
+    assert!(after.has_removed_machine(dead));
+    assert!(seats(&after) <= seats(&before) + 2, "{} seats became {}", seats(&before), seats(&after));
+}
+
 /// Bug 804.
 #[test]
 fn one_shard_takes_a_group_that_needs_most_of_the_disk_but_none_that_needs_more() {

@@ -116,7 +116,8 @@ impl<'a> Layout<'a> {
                 _ => id,
             };
             // A missing machine's figures are old, and its files stay when its seats go. To its neighbours they are another program's.
-            let is_apart = entry.missing || entry.ext.space.is_none();
+            // One that is being drained may have died, and not be missing yet. Its room counts once they have measured it.
+            let is_apart = entry.missing || entry.draining || entry.ext.space.is_none();
             let disk = *disk_numbers.entry((entry.disk(), is_apart.then_some(id))).or_insert(disks.len());
             disks.resize_with(disk_numbers.len(), Disk::default);
             entry.ext.space.into_iter().for_each(|space| disks[disk].pool.add(space));

@@ -11,8 +11,9 @@ use super::compression;
 use crate::env::Env;
 use crate::machine::replicas::Replicas;
 use crate::replica::Replica;
+use crate::roster::Roster;
 use crate::storage::{DiskSpace, STORE_RESERVE_BYTES};
-use crate::{Format, Time};
+use crate::{Format, MachineId, Time};
 
 /// The log, or a copy that fits, is given this long to bring the news of a delete.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -36,10 +37,10 @@ impl FreshStart {
 /// Returns the replica that would shrink most, if the disk would have room once all had caught up.
 fn choose(replicas: &Replicas, env: &Env) -> Option<GroupId> {
     // A leader of an earlier release would go on counting what the dropped replica had acknowledged.
-    let DiskSpace { used, index, ballast, shortfall, total, .. } =
+    let space @ DiskSpace { ballast, shortfall, total, .. } =
         env.health.space.filter(|_| env.health.disk_full && env.format() >= Format::V11)?;
     // Another program that has filled the disk may take the freed room too, and the replica would then stay empty.
-    if (used + index + ballast) * (env.roster.shards_of(env.me).count() as u64) < total / 4 * 3 {
+    if bytes_of_node(space, env.me, &env.roster) < total / 4 * 3 {
         return None;
     }
     // Nothing is freed until a checkpoint has recorded it, which needs a store that works and still has its reserve.
@@ -59,4 +60,40 @@ fn choose(replicas: &Replicas, env: &Env) -> Option<GroupId> {
     let candidates = replicas.active().filter(|replica| shrinkage(replica) > 0 && replica.is_expendable(env));
     let chosen = candidates.max_by_key(|replica| shrinkage(replica)).filter(|_| freed > shortfall as f64)?;
     Some(chosen.core().state.group())
+}
+
+/// Returns what the files of all this node's shards take. The others have reported their pages, which may differ much from this
+/// one's. Their logs and reserves are taken to be like its own.
+fn bytes_of_node(own: DiskSpace, me: MachineId, roster: &Roster) -> u64 {
+    let pages_of = |shard| match shard == me {
+        true => own.used - own.log,
+        false => roster.machines[&shard].ext.space.map_or(0, |space| space.used),
+    };
+    roster.shards_of(me).map(|shard| pages_of(shard) + own.log + own.index + own.ballast).sum()
+}
+
+/// Bug 851.
+#[test]
+fn a_nodes_files_are_counted_alike_by_its_large_shard_and_its_empty_one() {
+    use crate::roster::{Applicant, Space};
+    use crate::{ClusterId, Start};
+
+    let node = Applicant { address: "host:1".into(), zone: String::new(), start: Start(1) };
+    let mut roster = Roster::found(ClusterId(1), Default::default(), &Applicant::with_shards(&[(node, 2)]));
+    let shards = [(MachineId(1), 400), (MachineId(2), 0)];
+    for (shard, used) in shards {
+        roster.machines.get_mut(&shard).unwrap().ext.space =
+            Some(Space { disk: None, used, headroom: 0, memory: 0 });
+    }
+    let space = |pages| DiskSpace {
+        used: pages + 5,
+        log: 5,
+        index: 2,
+        ballast: 3,
+        headroom: 0,
+        shortfall: 1,
+        total: 1000,
+        id: None,
+    };
+    assert_eq!(shards.map(|(shard, pages)| bytes_of_node(space(pages), shard, &roster)), [420; 2]);
 }

@@ -4,7 +4,7 @@ One of them dies, and is drained before `repair-after`. Its files stay, so the d
 the drain must not fill it. Control: the drain comes after the repair.
 """
 
-# fails sometimes
+# passes
 
 import base64
 import os
