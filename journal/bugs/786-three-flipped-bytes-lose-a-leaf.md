@@ -14,6 +14,6 @@ On real nodes with the same part damaged on all three, 78 of the 90 records were
 
 **Cost.** A damaged leaf takes one more read before it is given up, which is begun for 64 leaves at a time. A salvage cuts a leaf at the parts that are lost.
 
-**What is left.** A leaf's upper pages have no parts. An ordinary page whose read hangs is not searched for its sound parts, since each try can cost a thread.
+**What is left.** A leaf's upper pages have no parts. An ordinary page whose read hangs was [searched only later](844-hung-leaf-is-given-up-whole.md).
 
 **Tests.** The last two in `machine/races/mending.rs`, and `a_bad_sector_in_a_small_page_leaves_its_other_parts_readable` in the disk's tests.

@@ -48,6 +48,8 @@ pub struct PartRequest {
     is_leftward: bool,
     ahead: Share,
     until: Option<Key>,
+    /// The disk must touch nothing but the page's directory and that leaf, even if the page is small, since a read of it hangs.
+    pub is_narrow: bool,
 }
 
 /// How far a read goes on beyond the leaf that it needs.
@@ -93,12 +95,22 @@ impl PartRequest {
             Point::At(key) | Point::Below(key) => High::Key(key.into()),
             Point::End => High::End,
         };
-        PartRequest { bound, is_leftward: !matches!(point, Point::At(_)), ahead, until: None }
+        PartRequest {
+            bound,
+            is_leftward: !matches!(point, Point::At(_)),
+            ahead,
+            until: None,
+            is_narrow: false,
+        }
     }
 
     /// Asks for no neighbour beyond the one that has this key.
     pub fn until(self, key: Option<&[u8]>) -> PartRequest {
         PartRequest { until: key.map(Key::from), ..self }
+    }
+
+    pub fn narrow_if(self, is_narrow: bool) -> PartRequest {
+        PartRequest { is_narrow, ..self }
     }
 
     pub fn point(&self) -> Point<'_> {

@@ -25,7 +25,7 @@ pub use self::givers::Givers;
 pub use self::handoffs::{Handoffs, Outgoing, Tally};
 pub use self::incoming::Incoming;
 pub use self::index::{Debt, DebtId, Indexed, SortedPayment};
-pub use self::leaves::leaf::{EncodedSegment, Leaf, LeafRow, PendingLayout};
+pub use self::leaves::leaf::{EncodedSegment, HangSearch, Leaf, LeafRow, PendingLayout};
 pub use self::leaves::node::{
     Body, Duties, Node, NodeImage, Span, change_leaf, everything, read_ahead, read_ahead_by, span_of,
 };

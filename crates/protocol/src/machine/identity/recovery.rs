@@ -16,6 +16,7 @@ use crate::persist::{LogRecord, Unread};
 use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 use crate::replica::Replica;
 use crate::roster::{Change, Roster};
+use crate::state::HangSearch;
 
 impl Machine {
     /// Answers a request of a recovery, or says which group must.
@@ -138,7 +139,8 @@ impl Machine {
         let remains = self.replicas.get(group).filter(|replica| as_remains && replica.is_halted());
         let replica = remains.map_or_else(|| replica_to_read(group, &self.replicas, &self.env), readable)?;
         let state = &replica.core().state;
-        let mut part = recover::read_sound_part(keys, &state.nodes, &mut self.env.storage.pages);
+        let search = if as_remains { HangSearch::Brief } else { HangSearch::Thorough };
+        let mut part = recover::read_sound_part(keys, search, &state.nodes, &mut self.env.storage.pages);
         if replica.is_halted() {
             part = part.map(|part| {
                 recover::without_index_entries(

@@ -8,6 +8,8 @@ use crate::base::codec;
 use crate::persist::LogRecord;
 use crate::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, segment};
 
+const PARTS: LeafLimits = LeafLimits { records: 1, bytes: usize::MAX };
+
 #[derive(Clone, Default)]
 pub struct Disk {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
@@ -26,6 +28,8 @@ pub struct Disk {
     pub holds_writes: bool,
     pub holds_reads: bool,
     pub holds_background_reads: bool,
+    /// A read that touches a damaged part never ends.
+    pub hangs_at_damage: bool,
     held: VecDeque<DiskRequest>,
     /// An unusable store is kept, and has not been released.
     pub has_set_aside: bool,
@@ -58,8 +62,7 @@ impl Disk {
             }
             DiskRequest::ReadParts(page, requests) if self.partly_sound.contains_key(&page) => {
                 let (records, lost) = &self.partly_sound[&page];
-                let parts =
-                    segment::parts(records, Some(LeafLimits { records: 1, bytes: usize::MAX }), &requests);
+                let parts = segment::parts(records, Some(PARTS), &requests);
                 let (damaged, sound): (Vec<_>, _) =
                     parts.sound.into_iter().partition(|part| part.fences.contains(lost));
                 let damaged = damaged.into_iter().map(|part| part.fences).collect();
@@ -98,8 +101,27 @@ impl Disk {
         }
     }
 
+    fn touches_damage(&self, request: &DiskRequest) -> bool {
+        match request {
+            DiskRequest::ReadParts(page, requests) => {
+                self.partly_sound.get(page).is_some_and(|(records, lost)| {
+                    let parts = segment::parts(records, Some(PARTS), requests).sound;
+                    requests.iter().any(|it| !it.is_narrow)
+                        || parts.iter().any(|part| part.fences.contains(lost))
+                })
+            }
+            DiskRequest::Read(page)
+            | DiskRequest::ReadInBackground(page)
+            | DiskRequest::ReadExcerpts(page, _)
+            | DiskRequest::Scrub(page)
+            | DiskRequest::Verify(page) => self.partly_sound.contains_key(page),
+            _ => false,
+        }
+    }
+
     fn holds(&self, request: &DiskRequest) -> bool {
         match request {
+            _ if self.hangs_at_damage && self.touches_damage(request) => true,
             DiskRequest::Store(_) => self.holds_writes,
             DiskRequest::Read(_) | DiskRequest::ReadParts(..) | DiskRequest::Verify(_) => self.holds_reads,
             DiskRequest::ReadExcerpts(..) | DiskRequest::Scrub(_) => self.holds_reads,

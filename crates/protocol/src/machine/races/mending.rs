@@ -138,7 +138,7 @@ fn a_repair_does_not_bring_back_a_record_that_was_cleared_meanwhile() {
 }
 
 /// Returns a trio whose one leaf has the keys `a` to `c` in one page, and on each machine has lost the part with one key.
-fn trio_without_parts(lost: [&'static [u8]; 3]) -> Trio {
+fn trio_without_parts(lost: [&'static [u8]; 3], hangs: bool) -> Trio {
     let mut trio = Trio::new();
     let machines = trio.roles();
     for key in ["a", "b"] {
@@ -148,6 +148,7 @@ fn trio_without_parts(lost: [&'static [u8]; 3]) -> Trio {
     for (id, key) in machines.into_iter().zip(lost) {
         let [page] = pages(&trio, id)[..] else { panic!("the writes share a page") };
         trio.disk(id).lose_part(page, key);
+        trio.disk(id).hangs_at_damage = hangs;
         trio.restart(id);
     }
     trio.run_ms(20_000);
@@ -157,7 +158,7 @@ fn trio_without_parts(lost: [&'static [u8]; 3]) -> Trio {
 /// Bug 786.
 #[test]
 fn a_leaf_is_put_together_from_the_parts_that_each_replica_can_read() {
-    let mut trio = trio_without_parts([b"a", b"b", b"c"]);
+    let mut trio = trio_without_parts([b"a", b"b", b"c"], false);
     for id in trio.roles() {
         assert!(trio.machine(id).env.counters.pages_repaired > 0);
         assert_eq!(readable(&mut trio, id), ["a=1", "b=1", "c=1"]);
@@ -166,7 +167,16 @@ fn a_leaf_is_put_together_from_the_parts_that_each_replica_can_read() {
 
 #[test]
 fn a_part_that_every_replica_has_lost_does_not_keep_its_neighbours_from_being_salvaged() {
-    let mut trio = trio_without_parts([b"b"; 3]);
+    assert_salvages_neighbours(trio_without_parts([b"b"; 3], false));
+}
+
+/// Bug 844.
+#[test]
+fn a_part_whose_reads_hang_on_every_replica_does_not_keep_its_neighbours_from_being_salvaged() {
+    assert_salvages_neighbours(trio_without_parts([b"b"; 3], true));
+}
+
+fn assert_salvages_neighbours(mut trio: Trio) {
     let ([holder, ..], mut rest, mut salvaged) = (trio.roles(), Some(Fences::all()), Vec::new());
     while let Some(wanted) = rest {
         let request = AdminRequest::Recover(RecoveryRequest::SoundPart(GROUP, wanted.clone()));

@@ -27,7 +27,9 @@ use crate::recovery::{
     overhead,
 };
 use crate::roster::{IndexBuild, RecoveryNumber};
-use crate::state::{Body, Cause, Duties, GroupMeta, GroupState, Leaf, Node, Nodes, Staged, read_ahead_by};
+use crate::state::{
+    Body, Cause, Duties, GroupMeta, GroupState, HangSearch, Leaf, Node, Nodes, Staged, read_ahead_by,
+};
 use crate::storage::segment::ReadAhead;
 use crate::{Format, Index, Moment};
 
@@ -188,14 +190,21 @@ pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Ap
 }
 
 /// Reads what is sound of the leaf at the start of `keys`, as far as it fits into one answer.
-pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Result<RecoveryReply, Unread> {
+pub fn read_sound_part(
+    keys: &Fences,
+    search: HangSearch,
+    nodes: &Nodes,
+    pages: &mut Pages,
+) -> Result<RecoveryReply, Unread> {
     let node = nodes.covering(Level::LEAF, Point::At(&keys.low));
     let Some((node, mut keys)) = node.and_then(|node| Some((node, node.fences().intersect(keys)?))) else {
         return Ok(RecoveryReply::Outdated);
     };
     let leaf = node.leaf().expect("the lowest level");
     if node.is_read_by_parts(pages) {
-        keys = leaf.first_alike(&keys, pages).inspect_err(|_| look_for_sound_parts(&keys, nodes, pages))?;
+        keys = leaf
+            .first_alike(&keys, search, pages)
+            .inspect_err(|_| look_for_sound_parts(&keys, search, nodes, pages))?;
     }
     let mut part = leaf.sound_part(&keys, node.changed_at, pages)?;
     keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
@@ -204,10 +213,10 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
 }
 
 /// Begins to read the parts of the next damaged leaves from `keys` on, since a truncated file leaves thousands of them.
-fn look_for_sound_parts(keys: &Fences, nodes: &Nodes, pages: &mut Pages) {
+fn look_for_sound_parts(keys: &Fences, search: HangSearch, nodes: &Nodes, pages: &mut Pages) {
     for node in nodes.overlapping(Level::LEAF, &Fences::new(&keys.low, None)).take(LEAVES_PER_PAGE) {
         if let Some(leaf) = node.leaf().filter(|_| !node.is_segment() && node.is_unreadable(pages)) {
-            _ = leaf.first_alike(node.fences(), pages);
+            _ = leaf.first_alike(node.fences(), search, pages);
         }
     }
 }
@@ -320,7 +329,7 @@ pub fn read_older_copy(
     }
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => {
-            let reply = read_sound_part(&keys, &nodes, &mut env.storage.pages)?;
+            let reply = read_sound_part(&keys, HangSearch::Thorough, &nodes, &mut env.storage.pages)?;
             // The index may have been turned off since this replica fell behind.
             return Ok(without_index_entries(reply, &ledger, &state.staged, env.roster.parcel_index()));
         }
@@ -377,8 +386,9 @@ fn page_of_leaves(
         let (low, node) = (fences.low.clone(), nodes.covering(Level::LEAF, Point::At(&fences.low)));
         let damaged = node.filter(|node| is_salvage && node.is_unreadable(pages));
         let read = if let Some((node, leaf)) = damaged.zip(damaged.and_then(Node::leaf)) {
-            let alike =
-                leaf.first_alike(&fences, pages).inspect_err(|_| look_for_sound_parts(&fences, nodes, pages));
+            let alike = leaf
+                .first_alike(&fences, HangSearch::Brief, pages)
+                .inspect_err(|_| look_for_sound_parts(&fences, HangSearch::Brief, nodes, pages));
             alike.and_then(|alike| {
                 fences = alike;
                 let part = leaf.read_part(&fences, Point::At(&low), ReadAhead::default(), pages, cache)?;

@@ -10,7 +10,7 @@ use super::read::{Miss, Reader};
 use crate::base::planted::planted;
 use crate::persist::Unread;
 use crate::roster::Roster;
-use crate::state::{Cause, GroupState, RemovalNotes};
+use crate::state::{Cause, GroupState, HangSearch, RemovalNotes};
 
 /// Bounds the work of one page. It is counted in leaves that are skipped.
 const WORK_A_PAGE: usize = 4096;
@@ -83,7 +83,7 @@ fn refuse_damaged(low: Key, reader: &mut Reader<'_>) -> Result<Outcome, Miss> {
     let node = reader.nodes.serving(Level::LEAF, Point::At(&low)).ok_or(Miss::Elsewhere)?;
     let mut keys = Fences { low, high: node.fences().high.clone() };
     if let Some(leaf) = node.leaf().filter(|_| node.is_read_by_parts(reader.pages)) {
-        keys = leaf.first_alike(&keys, reader.pages).map_err(Miss::Unread)?;
+        keys = leaf.first_alike(&keys, HangSearch::None, reader.pages).map_err(Miss::Unread)?;
     }
     let failure =
         Failure::new(FailureKind::Busy, "the key's leaf is damaged, and could not be read from disk");

@@ -1,11 +1,11 @@
-//! Finding out which leaves of a segment make its reads hang.
+//! Finding out which leaves of a segment, or parts of an ordinary leaf, make its reads hang.
 //!
 //! A read that hangs never says which keys it was for, and keeps a thread of the disk's. So the leaves are read one at a time
 //! from the left until a read hangs, and then from the right. Only those in between are given up.
 
 use rightlink_tree::{Fences, Point};
 
-/// What is known of a segment's page on which a read hangs.
+/// What is known of a page on which a read hangs.
 pub struct Hang {
     /// The keys whose leaves have not been read since.
     suspect: Option<Fences>,

@@ -139,7 +139,7 @@ pub struct Pages {
     served_up_to: Time,
     /// The reads that are stuck, which are no longer in `reading`. Their pages count as damaged, and are not read again.
     stuck: BTreeMap<PageId, Time>,
-    /// The exception: stuck segments of which the sound leaves are wanted.
+    /// The exception: stuck pages of which the sound parts are wanted.
     hangs: BTreeMap<PageId, Hang>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
@@ -344,9 +344,12 @@ impl Pages {
         })
     }
 
-    /// If a read of this segment is stuck, [finds out](Hang) which of its leaves can still be read.
-    pub fn locate_hang(&mut self, id: PageId) -> Result<(), Unread> {
-        if self.stuck.contains_key(&id) && self.hangs.entry(id).or_default().next().is_some() {
+    /// If a read of this page is stuck, [finds out](Hang) which of its parts can still be read. That makes two more reads hang, so it
+    /// is not begun once so many may.
+    pub fn locate_hang(&mut self, id: PageId, most_hung_reads: usize) -> Result<(), Unread> {
+        let is_searched =
+            self.stuck.len() + 2 * self.hangs.len() < most_hung_reads || self.hangs.contains_key(&id);
+        if self.stuck.contains_key(&id) && is_searched && self.hangs.entry(id).or_default().next().is_some() {
             return Err(Unread::Reading(id));
         }
         Ok(())
@@ -845,7 +848,13 @@ impl Pages {
         }
         while let Some((id, parts)) = self.wanted_parts.pop_first() {
             if !self.stuck.contains_key(&id) || self.hangs.contains_key(&id) {
-                let request = |id| DiskRequest::ReadParts(id, parts.iter().cloned().collect());
+                let is_stuck = self.stuck.contains_key(&id);
+                let request = |id| {
+                    DiskRequest::ReadParts(
+                        id,
+                        parts.iter().map(|it| it.clone().narrow_if(is_stuck)).collect(),
+                    )
+                };
                 if self.begin_read_even_if_stuck(id, parts.len() * self.leaf_limits().bytes, request) {
                     self.asked_parts.insert(id, parts);
                 }

@@ -18,7 +18,7 @@ use crate::message::leaves::{MendMessage, RequestId, Want};
 use crate::message::replica::ReplicaMessage;
 use crate::persist::Unread;
 use crate::replica::Core;
-use crate::state::{Node, read_ahead};
+use crate::state::{HangSearch, Node, read_ahead};
 use crate::storage::PageId;
 use crate::storage::segment::ReadAhead;
 use crate::transfer::{Decoder, Piece, Pull, Receiver, Sender};
@@ -185,8 +185,8 @@ fn read_first(node: &Node, keys: Fences, storage: &mut Storage) -> Option<(Fence
         Err(Unread::Reading(_)) => None,
         Err(Unread::Damaged(_)) => {
             let leaf = node.leaf().expect("only a leaf has pages");
-            // This finds out which parts of a segment make its reads hang.
-            let keys = leaf.first_alike(&keys, pages).ok()?;
+            // This finds out which parts of a page make its reads hang.
+            let keys = leaf.first_alike(&keys, HangSearch::Thorough, pages).ok()?;
             match leaf.read_part(&keys, Point::At(&keys.low), ReadAhead::ALL, pages, cache) {
                 Ok(part) => Some((part.fences, Some(part.records))),
                 Err(Unread::Reading(_)) => None,

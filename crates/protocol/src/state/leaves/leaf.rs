@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 pub use self::excerpt::FirstRows;
 pub use self::layout::{EncodedSegment, PendingLayout};
+pub use self::segment::HangSearch;
 use crate::Index;
 use crate::admin::recovery::{Delta, SoundPart};
 use crate::base::extension::extension;

@@ -186,13 +186,18 @@ impl Leaf {
 
     /// Returns the first of these keys that have the same pages, and in each of those that is damaged the same part. So the
     /// damage to one part does not cost its neighbours.
-    pub fn first_alike(&self, keys: &Fences, pages: &mut Pages) -> Result<Fences, Unread> {
+    pub fn first_alike(
+        &self,
+        keys: &Fences,
+        search: HangSearch,
+        pages: &mut Pages,
+    ) -> Result<Fences, Unread> {
         let point = Point::At(&keys.low);
         let mut alike = self.same_pages_around(point, keys);
         for page in self.layers.iter().filter(|layer| layer.covers(point)).map(|layer| layer.page.id()) {
             if pages.damaged().contains(&page) {
-                if self.is_segment && page == self.layers[0].page.id() {
-                    pages.locate_hang(page)?;
+                if page == self.layers[0].page.id() {
+                    pages.locate_hang(page, if self.is_segment { usize::MAX } else { search as usize })?;
                 }
                 // The caller goes on to the following leaves.
                 match pages.request_part(page, point, ReadAhead::ALL) {
@@ -219,6 +224,17 @@ impl Leaf {
         }
         fences
     }
+}
+
+/// How many hung reads it is worth to find the sound parts of an ordinary leaf. Each keeps one of the disk's thousand threads.
+#[derive(Clone, Copy)]
+pub enum HangSearch {
+    /// A reader can wait for the repair.
+    None = 0,
+    /// The replica of a lost group is kept anyway, and its sound pages need the threads first.
+    Brief = 16,
+    /// The leaf is about to be replaced.
+    Thorough = 512,
 }
 
 /// Returns the part at `point` of each layer's page, once all are at hand. Those that have just been read enter the cache.
