@@ -10,6 +10,7 @@ mod effects;
 mod growth;
 pub(crate) mod identity;
 pub(crate) mod index;
+mod inert;
 mod proposals;
 pub(crate) mod records;
 pub(crate) mod rules;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::growth::Growth;
 use self::identity::{mend, recover};
+use self::inert::leaves_records_alone;
 pub use self::proposals::{Offset, Probe, Proposals};
 pub use self::records::logged::{LoggedWrite, Target, WriteEffect};
 use self::records::{clear_in_place, expire, logged};

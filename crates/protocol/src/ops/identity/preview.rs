@@ -8,7 +8,7 @@
 use rightlink_tree::{Fences, Level, Point};
 
 use crate::base::raft::{Entry, Payload};
-use crate::ops::{self, Command, Target, apply};
+use crate::ops::{self, Command, Target, apply, leaves_records_alone};
 use crate::roster::Settings;
 use crate::state::{GroupState, Node, Nodes};
 use crate::{Index, Limits};
@@ -62,40 +62,8 @@ fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) 
             let points = [Point::below(Some(low)), Point::At(low)];
             points.into_iter().filter_map(|point| nodes.covering(*level, point)).collect()
         }
-        Command::Write { .. }
-        | Command::Clear { .. }
-        | Command::ForgetSessions { .. }
-        | Command::Split(..)
-        | Command::Cut(..)
-        | Command::Expire(..)
-        | Command::Post(..)
-        | Command::Relink(..)
-        | Command::Told(..)
-        | Command::TakeOver { .. }
-        | Command::Arrived { .. }
-        | Command::Roster(..)
-        | Command::Seal(..)
-        | Command::ForgetGroup { .. }
-        | Command::Fence(..)
-        | Command::Adopt(..)
-        | Command::Resume(..)
-        | Command::EmptyLeaving(..)
-        | Command::Revert(..)
-        | Command::Probe
-        | Command::PutIfAbsent { .. }
-        | Command::ClearInPlace(..)
-        | Command::Activate(..)
-        | Command::Revoked(..)
-        | Command::AdvanceRevisions(..)
-        | Command::Index(..)
-        | Command::Conditional(..)
-        | Command::RaiseDate(..)
-        | Command::Forget(..)
-        | Command::Proxied(..)
-        | Command::NoteMembers(..)
-        | Command::Pin(..)
-        | Command::Purge(..)
-        | Command::CatchUp(..)
-        | Command::NoteDropped(..) => Vec::new(),
+        Command::Expire(..) | Command::Revert(..) | Command::Purge(..) | leaves_records_alone!() => {
+            Vec::new()
+        }
     }
 }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use super::expire::Expiry;
 use crate::base::planted::planted;
-use crate::ops::{Command, Offset, Proposals, WriteEffect};
+use crate::ops::{Command, Offset, Proposals, WriteEffect, leaves_records_alone};
 
 /// See the [module](self).
 #[derive(Default)]
@@ -43,41 +43,10 @@ impl Unapplied {
                 Command::Revert(reversion) => self.taken.mark(reversion.keys, at),
                 Command::Mend(mending) => self.note_changes(mending.changes.iter(), at),
                 // These change no record of the keys that the group serves, or are read as logged writes.
-                Command::Write { .. }
-                | Command::Clear { .. }
-                | Command::ForgetSessions { .. }
-                | Command::Split(..)
-                | Command::Cut(..)
-                | Command::Merge(..)
-                | Command::Post(..)
-                | Command::Relink(..)
-                | Command::Told(..)
+                Command::Merge(..)
                 | Command::LetGo(..)
-                | Command::TakeOver { .. }
-                | Command::Arrived { .. }
-                | Command::Roster(..)
-                | Command::Seal(..)
-                | Command::ForgetGroup { .. }
-                | Command::Fence(..)
-                | Command::Adopt(..)
-                | Command::Resume(..)
-                | Command::EmptyLeaving(..)
-                | Command::Probe
-                | Command::PutIfAbsent { .. }
-                | Command::ClearInPlace(..)
-                | Command::Activate(..)
-                | Command::Revoked(..)
-                | Command::AdvanceRevisions(..)
                 | Command::SealSegment(..)
-                | Command::Index(..)
-                | Command::Conditional(..)
-                | Command::RaiseDate(..)
-                | Command::Forget(..)
-                | Command::Proxied(..)
-                | Command::NoteMembers(..)
-                | Command::Pin(..)
-                | Command::CatchUp(..)
-                | Command::NoteDropped(..) => {}
+                | leaves_records_alone!() => {}
             }
         }
         self.noted_until = proposals.accepted_until();

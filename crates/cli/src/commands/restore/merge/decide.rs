@@ -45,6 +45,18 @@ pub struct Step<'a> {
     pub is_changed: bool,
 }
 
+/// What the cluster and the backup have of one key.
+#[derive(Clone, Copy)]
+struct Sides<'a> {
+    key: &'a [u8],
+    state: Ours,
+    ours: Option<&'a [u8]>,
+    theirs: Option<Stored<'a>>,
+    /// The revision of the last delete that the backup knows of.
+    deleted_at: Option<Revision>,
+    rebuilt: Option<&'a Rebuilt>,
+}
+
 /// What is known of a key of which the two sides differ.
 struct Verdict {
     later: Later,
@@ -102,13 +114,13 @@ impl Decider<'_> {
             let has_expired = || {
                 self.roster.retention_of(key).is_some_and(|it| it.has_expired(key, now.earlier_by(it.span)))
             };
-            let action =
-                match self.action(key, (state, ours), (theirs, deleted_at), page.rebuilt.as_ref(), source) {
-                    // The cluster judges that by its own clocks, and only for a client's write.
-                    Action::Mend if theirs.is_some() && has_expired() => Action::Write,
-                    Action::List if ours.is_none() && has_expired() => Action::Expired,
-                    action => action,
-                };
+            let sides = Sides { key, state, ours, theirs, deleted_at, rebuilt: page.rebuilt.as_ref() };
+            let action = match self.action(sides, source) {
+                // The cluster judges that by its own clocks, and only for a client's write.
+                Action::Mend if theirs.is_some() && has_expired() => Action::Write,
+                Action::List if ours.is_none() && has_expired() => Action::Expired,
+                action => action,
+            };
             let is_unsaved =
                 matches!(action, Action::Mend | Action::Write) && ours.is_some_and(|it| !is_saved((key, it)));
             let action = if is_unsaved { Action::List } else { action };
@@ -117,14 +129,7 @@ impl Decider<'_> {
         keys.into_iter().zip(last_deletes).map(step).collect()
     }
 
-    fn action(
-        &self,
-        key: &[u8],
-        (state, ours): (Ours, Option<&[u8]>),
-        (theirs, deleted_at): (Option<Stored<'_>>, Option<Revision>),
-        rebuilt: Option<&Rebuilt>,
-        source: &Source,
-    ) -> Action {
+    fn action(&self, sides @ Sides { key, ours, theirs, .. }: Sides<'_>, source: &Source) -> Action {
         if ours == theirs.map(|record| record.value) {
             return Action::Keep;
         }
@@ -132,8 +137,8 @@ impl Decider<'_> {
             return Action::Keep;
         }
         let Verdict { later, is_of_lost_history, absence } = match source.renumbered {
-            Some(table) => self.judge_by_table((state, ours), theirs, rebuilt, (table, source)),
-            None => self.judge_by_revisions(key, (state, ours), (theirs, deleted_at), rebuilt, source),
+            Some(table) => self.judge_by_table(sides, table, source),
+            None => self.judge_by_revisions(sides, source),
         };
         // A later backup may still have a later write.
         let take = if is_of_lost_history { Action::Mend } else { Action::Write };
@@ -151,14 +156,8 @@ impl Decider<'_> {
         }
     }
 
-    fn judge_by_revisions(
-        &self,
-        key: &[u8],
-        (state, ours): (Ours, Option<&[u8]>),
-        (theirs, deleted_at): (Option<Stored<'_>>, Option<Revision>),
-        rebuilt: Option<&Rebuilt>,
-        source: &Source,
-    ) -> Verdict {
+    fn judge_by_revisions(&self, sides: Sides<'_>, source: &Source) -> Verdict {
+        let Sides { key, state, ours, theirs, deleted_at, rebuilt } = sides;
         let may_be_deleted =
             theirs.is_none() && state != Ours::Changed && source.may_have_deleted(key, rebuilt);
         let Some(rebuilt) = rebuilt.filter(|_| self.is_comparable) else {
@@ -187,13 +186,8 @@ impl Decider<'_> {
     }
 
     /// Other groups gave out the revisions of another number's keys, so only what has become of the two tables can decide.
-    fn judge_by_table(
-        &self,
-        (state, ours): (Ours, Option<&[u8]>),
-        theirs: Option<Stored<'_>>,
-        rebuilt: Option<&Rebuilt>,
-        (table, source): (Renumbered, &Source),
-    ) -> Verdict {
+    fn judge_by_table(&self, sides: Sides<'_>, table: Renumbered, source: &Source) -> Verdict {
+        let Sides { state, ours, theirs, rebuilt, .. } = sides;
         // They have just what one recovery has left, and what clients have written since.
         let as_salvaged =
             rebuilt.filter(|it| it.cutoff.newest < it.resumed_at && it.earlier_loss_below == Revision::NONE);
