@@ -73,7 +73,7 @@ A record that was written since the last increment outlasts its retention, and s
 
 ## What is left
 
-- About 70,000 deletes of expired scans in one group, between two increments, end the backup, and so do 2,000 with the longest keys. A node that is short of memory keeps fewer. Any caller that may delete can do that, and `status` shows it only once an increment has been refused ([bug 733](bugs/733-deletes-end-a-backup.md)).
+- About 60,000 deletes of expired scans in one group fill its notes, and further ones are refused until the next increment. A node that is short of memory keeps fewer, which ends the backup ([bug 733](bugs/733-deletes-end-a-backup.md)).
 - If more deletes than that come between two moves of a hold, again and again, and some are of scans about to expire, those depots' expiry waits until the flood ends or a disk fills.
 - Whole leaves expire by their newest revision, which a delete or a split may have raised. A backup without a hold can be refused for that, although it lacks nothing.
 - A leaf that is given up takes along the writes that no increment had. The backup goes on, and its points say so.

@@ -8,15 +8,11 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 |---|---|
 | Tables | `table list` on the small side of a partition prints an old list, and exits with 0. `status` shows no pending drop |
 | Snapshots | Before `upgrade finalize`, a keep in a mixed cluster still called an open snapshot closed, probably at a machine of `d796e2ab`. In format 10, one released snapshot of about 170 stayed listed |
-| Rewind | Its refusal says that the snapshot can still be read, and does not look |
-| Restores | A killed restore that is repeated after the backup has dropped a table leaves that table empty, and exits with 0 |
-| Merges | In format 10, remains that are merged after a backup put a lost table's records into `recovered-N` as well |
 | Files | In a table of bytes, a header with other names, such as `Name,Code`, is stored as a record, with a note |
 | Python | A closed client keeps its thread while a view or an iterator is referenced |
 | Python | Beside daemon threads that keep making objects with slow finalizers, an exit took over 30 s, probably by the fix of bug 833. `keep_snapshot` of a dropped table returns `True` at a machine that has just woken |
 | Snapshots | A partial `snapshot list` prints another table's gap as raw bytes |
 | `local up` | `kill` can miss a node that has only just started, and its error then hides the first one |
-| Backups | `backup` fails at a limit of 40 open files |
 | `check` | It counts entries of the parcel index as records |
 | Full disks | A group whose follower had just run out of room logged about 150 entries in five seconds, with no request |
 | `where` | Beside a link that was broken one way, two lookups were refused as overload at a light load |
@@ -27,11 +23,9 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 |---|---|
 | Tables | A read that passes the leader's gate just before a drop is logged could be served after the first purge. A few messages print a key of bytes as a scan's |
 | Snapshots | A keep or a release that fails for one range has acted on the others, and the libraries call it refused. Thinning history is not paced by the disk's room. Another name with the role `backup` can take a hold over |
-| Backups | `status` does not report one that a recovery has ended. The confirmed read of the roster falls back to an unconfirmed one after a quarter of the timeout |
-| Readiness | A follower whose disk is full, and which does not lag yet, is ready. So is an idle machine at the first probe after its disk hangs |
-| Damage | `delete --unreadable` gives up the sound parts of an ordinary leaf whose reads hang, and those that only a machine of `d796e2ab` holds |
-| Moves | If the leaver and the newcomer are both lost during a joint membership, and the other two reboot, `status` advises a recovery where a `vouch` would do |
-| Room | `fresh_start` miscounts with shards. A kept replica with doubtful writes may wait in `set_aside` for good |
+| Readiness | An idle machine is ready at the first probe after its disk hangs |
+| Damage | `delete --unreadable` gives up the sound parts of a leaf that only a machine of `d796e2ab` holds |
+| Room | A kept replica with doubtful writes may wait in `set_aside` for good |
 
 ## Designs that are not finished
 

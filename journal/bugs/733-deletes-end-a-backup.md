@@ -1,31 +1,24 @@
 # Bug 733: deletes of expired scans end a backup that has a hold
 
-Status: open. Only its report is fixed
+Status: fixed.
 
-## How it showed
+**Found by** an independent test of backups.
 
-An independent test of backups deleted 20,000 expired scans with long keys one by one. Every later increment exited with 2, and `status` had no problem.
+**How it showed.** 20,000 expired scans with long keys were deleted one by one. Every later increment exited with 2.
 
-## Cause
+**Cause.** A backup keeps an expired record until a note names its delete, and [a group's notes are bounded](../holds.md). Any subset of N expired scans may have been deleted, so the cluster must refuse either the deletes or the backup.
 
-A backup keeps an expired record until a note names its delete, and [a group's notes are bounded](../holds.md).
-
-## What was done
-
-The refused increment now leaves its hold in a place that keeps nothing back, and `status` reports that as a problem until the hold is released. So the end is no longer silent. The backup still ends.
+**Fix.** Back pressure (`replica/overload/note_room.rs`). While a hold is in force, a leader refuses a delete of expired keys once the notes that the hold has not passed take seven eighths of their room. Nothing is changed, and the refusal says to add an increment. Range deletes have a room of their own, and deletes of live keys never wait. Nor does any once the hold has lapsed or a disk is filling, and `status` then reports the backup if it ends.
 
 | Considered | Why not |
 |---|---|
 | Go on, and name the expired scans as an exception | It would restore scans that were deleted, which was bug 341 |
 | More room for those notes | A handoff carries them in one piece, and any bound can be passed |
 | Shorten the keys in the notes | A backup would drop records that nobody deleted |
+| Refuse as busy | A search repeats that until it gives up, and the advice is lost. The refusal is of the kind `DiskFull`, which is final |
 
-The next design is back pressure: while a hold is in force, a leader refuses the delete of an expired key as busy if its note would displace one that the hold has not passed. The refusal should advise a range delete.
+**Cost.** A group takes about 60,000 such deletes between two moves of a hold, or 1,800 with the longest keys. Each delete costs its leader one more search of the notes, and a put costs one comparison.
 
-## Cost
+**What is left.** Notes that arrive with a handoff, or that a machine drops because it is short of memory, can still pass the room. The increment is then refused, and `status` says so.
 
-`status` hears of it only with the first refused increment, and only if the backup's role may hold.
-
-## Test
-
-`733-deletes-of-expired-scans-end-a-backup.py` is expected to fail. `backup_holds::an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_can_list` checks the report.
+**Test.** `backup_holds::deletes_of_expired_scans_wait_for_a_backup_that_has_a_hold`, for single keys and for ranges.

@@ -246,6 +246,8 @@ async fn an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_
     site.backup("--incremental").succeeds();
     site.expire(WITNESS).await;
     site.cluster.run(&format!("delete --from {SCAN} --to {SCAN}q --yes")).succeeds();
+    // While the hold is in force, the deletes would wait for it.
+    site.cluster.run("set max-hold 0s").succeeds();
     site.flood(900_000_000_000_000).await;
     site.assert_refused().await;
     // Bug 733.
@@ -253,6 +255,37 @@ async fn an_increment_is_refused_if_more_expired_scans_are_deleted_than_a_group_
     assert!(problems.contains("cannot be continued"), "{problems}");
     site.cluster.run(problems.split('`').nth(1).unwrap().strip_prefix("rightlink ").unwrap()).succeeds();
     assert!(!site.cluster.status()["problems"].to_string().contains("cannot be continued"));
+}
+
+/// Bug 733.
+#[tokio::test]
+async fn deletes_of_expired_scans_wait_for_a_backup_that_has_a_hold() {
+    for is_of_range in [false, true] {
+        let site = Site::new(Cluster::up(1, ""));
+        site.backup("--incremental").succeeds();
+        site.expire(WITNESS).await;
+        let range = format!("--from {SCAN} --to {SCAN}q --yes");
+        site.cluster.run(&format!("delete {}", if is_of_range { &range } else { SCAN })).succeeds();
+        let client = site.cluster.client().await;
+        let key = |n: u64| ScanKey::new(7, 900_000_000_000_000 + n, "P".repeat(1000)).encode();
+        let delete = async |n: u64| match is_of_range {
+            true => client.clear(key(2 * n), Some(key(2 * n + 1))).await,
+            false => client.delete(key(n)).await,
+        };
+        let mut refusals = Vec::new();
+        for round in 0..100 {
+            let outcomes = futures::future::join_all((25 * round..25 * round + 25).map(&delete)).await;
+            refusals.extend(outcomes.into_iter().filter_map(Result::err));
+        }
+        // A leader also keeps its latest changes in memory.
+        site.cluster.local.kill(&[0]).unwrap();
+        site.cluster.local_command("up").succeeds();
+        site.backup("--incremental").succeeds();
+        assert_eq!([SCAN, WITNESS].map(|key| site.restored(key)), ["", "v"]);
+        assert!((1..1000).contains(&refusals.len()), "{} were refused", refusals.len());
+        assert!(refusals[0].reason().contains("Add an increment"), "{}", refusals[0]);
+        eventually("deletes go on", async || delete(2500).await.ok()).await;
+    }
 }
 
 /// Bug 724.

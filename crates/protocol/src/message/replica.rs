@@ -1,5 +1,6 @@
 //! What the replicas of one group say to each other.
 
+use rightlink_wire::{AtSnapshot, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::Term;
@@ -23,6 +24,25 @@ pub enum ReplicaMessage {
     Incarnations(IncarnationMap),
     Snapshot(SnapshotMessage),
     Mend(MendMessage),
+    /// The leader has [dropped the history](crate::replica::reads::borrowed_history) for this read. This and the next need format 11.
+    ReadPast(Box<PastRead>),
+    PastAnswer(u64, PastAnswer),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PastRead {
+    pub number: u64,
+    pub read: AtSnapshot,
+    /// The receiver must have applied this much.
+    pub committed: (Position, Prefix),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PastAnswer {
+    Read(Box<Outcome>),
+    /// It waits for the log, or for a page.
+    NotYet,
+    Lacks,
 }
 
 /// Counts the rounds of one term, so no two are ever confused.

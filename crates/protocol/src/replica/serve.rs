@@ -53,7 +53,12 @@ pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env)
 }
 
 #[inline]
-fn read_for_client(op: &Op, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
+pub fn read_for_client(
+    op: &Op,
+    patient: bool,
+    state: &mut GroupState,
+    env: &mut Env,
+) -> Result<Outcome, Miss> {
     let (snapshot, op) = if let Op::AtSnapshot(read) = op { (Some(read), &read.op) } else { (None, op) };
     let read_op = |op: &Op, patient, state: &mut GroupState, env: &mut Env| match snapshot {
         None => read_op(op, patient, state, env),

@@ -22,7 +22,7 @@ use rightlink_tree::{Fences, High, Key, Revision};
 use rightlink_wire::series_from;
 use serde::{Deserialize, Serialize};
 
-use self::notes::{Notes, owned};
+use self::notes::{Notes, bytes_of, owned};
 use crate::base::extension::extension;
 use crate::base::planted::planted;
 use crate::{Retention, TimeOfDay};
@@ -55,7 +55,7 @@ pub enum Cause {
 
 impl Cause {
     /// Returns how many bytes of notes a group keeps. Deletes of keys that it has lost by itself have as much again.
-    fn room(self) -> usize {
+    pub fn room(self) -> usize {
         match self {
             Cause::RangeDelete | Cause::Delete | Cause::Expiry | Cause::Unlisted => 4 << 20,
             Cause::GiveUp | Cause::Forgotten => 256 << 10,
@@ -176,6 +176,22 @@ impl RemovalNotes {
         let notes = causes.filter_map(|cause| self.by_cause.get(&cause));
         // The note at `LAST_DROPPED` is no expiry, although the last leaf covers it.
         notes.flat_map(|notes| notes.overlapping(keys)).any(|note| owned(note).0 != keys_of_last_dropped())
+    }
+
+    /// Returns the room that the note of a delete takes if the group [has lost](RemovalNotes::has_lost) some of its keys, or else 0.
+    pub fn bytes_if_lost(&self, keys: &Fences) -> usize {
+        if self.has_lost(keys) { bytes_of(&keys.low, &keys.high) } else { 0 }
+    }
+
+    /// Returns the room that all such notes of this cause take, of those that have at least this revision.
+    pub fn bytes_of_lost_since(&self, cause: Cause, least: Revision) -> usize {
+        let (Some(deletes), all) = (self.by_cause.get(&cause), Fences::all()) else { return 0 };
+        let lost = Vec::from_iter(self.within(Cause::Expiry, &all).chain(self.within(Cause::GiveUp, &all)));
+        let notes = lost.iter().flat_map(|(keys, _)| deletes.overlapping(keys));
+        let mut recent = Vec::from_iter(notes.filter(|(_, (_, revision))| *revision >= least));
+        // A range delete may reach over many depots.
+        recent.dedup_by_key(|&mut (low, _)| low);
+        recent.into_iter().map(|(low, (high, _))| bytes_of(low, high)).sum()
     }
 
     /// Notes what it costs that these notes of deletes have been dropped. Those of a depot become one.

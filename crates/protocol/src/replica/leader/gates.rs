@@ -18,6 +18,7 @@ use crate::replica::Core;
 use crate::replica::identity::foreign_receipts::Verdict;
 use crate::replica::identity::receipts;
 use crate::replica::leaves::compaction;
+use crate::replica::overload::note_room;
 use crate::replica::raft::group_peers::NoHorizon;
 use crate::{Format, Moment, Time};
 
@@ -51,7 +52,8 @@ impl Leader {
         logged_drops(query, core)?;
         self.unshown_receipts(query, core, env)?;
         self.retention(query, core, env)?;
-        self.admission(query, place.map(|(_, point)| point), core, env)
+        self.admission(query, place.map(|(_, point)| point), core, env)?;
+        self.room_for_notes(query, core, env)
     }
 
     pub(super) fn stop(&mut self, query: Query, stop: Stop, core: &mut Core, env: &mut Env) {
@@ -157,6 +159,20 @@ impl Leader {
     fn retention(&mut self, query: &Query, core: &Core, env: &Env) -> Passage {
         let refusal = OldPut::of(query, env).and_then(|put| self.refusal_if_expired(&put, core, env));
         refusal.map_or(Ok(()), |refusal| Err(Stop::Answer(refusal)))
+    }
+
+    /// Could the group list what it deletes, for the backups that have yet to hear of that?
+    #[inline]
+    fn room_for_notes(&mut self, query: &Query, core: &Core, env: &Context) -> Passage {
+        let Some(write) = query.ask.write().filter(|write| note_room::may_delete(write)) else {
+            return Ok(());
+        };
+        let under_way =
+            self.proposals.pending().chain(self.conditional_writes.waiting()).chain(self.clears.waiting());
+        match self.note_room.admits(write, under_way, &core.state, env) {
+            true => Ok(()),
+            false => Err(Stop::Answer(Answer::failed(FailureKind::DiskFull, note_room::NO_ROOM))),
+        }
     }
 
     /// Has the group room for the query, and could it commit a write just now?

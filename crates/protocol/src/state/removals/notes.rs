@@ -182,6 +182,6 @@ pub fn owned((low, (high, revision)): (&Key, &(High, Revision))) -> (Fences, Rev
 }
 
 /// Returns about the encoded size of a note.
-fn bytes_of(low: &Key, high: &High) -> usize {
+pub fn bytes_of(low: &Key, high: &High) -> usize {
     low.len() + high.key().map_or(0, |high| high.len()) + 12
 }
