@@ -1,6 +1,6 @@
 # Bug 840: Python still aborts at its exit beside a thread that `threading` did not start
 
-Status: open
+Status: fixed
 
 ## How it showed
 
@@ -8,14 +8,18 @@ An independent test of the fix of [bug 833](833-python-aborted-at-exit-in-a-fina
 
 ## Cause
 
-`stop_collecting`, in `_exit.py`, does nothing if `threading.active_count()` is one. That counts only the threads which `threading` knows, so it should miss those of native libraries too.
+`stop_collecting`, in `_exit.py`, did nothing if `threading.active_count()` was one. That counts only the threads which `threading` knows, so it missed those of native libraries too.
 
-## What is left
+The same handler could delay an exit by over 30 s, if other threads left garbage faster than its finalizers ran. It learns whether a collection is under way by making one, which ran all those finalizers. The interpreter alone makes no collection beside one that is under way.
 
-No fix has been tried. The handler could count `sys._current_frames()`, or always do its work.
+## Fix
 
-The same handler can also delay an exit. Four daemon threads left garbage much faster than its finalizers ran. That program ended in 0.2 s, but had not after 30 s if it imported `rightlink`, in two runs of two. The handler's own collections probably run those finalizers, with no limit, while more pile up. That has no case.
+The handler always does its work, and freezes all objects before each of its collections, so those run no finalizer of earlier garbage. If no collection was under way it thaws them again, and the interpreter makes its last ones as usual.
+
+## Cost
+
+No program that imports the package makes automatic collections during its last handlers of `atexit`. The thaw includes whatever the program had frozen itself.
 
 ## Test
 
-The case `840-python-aborts-beside-a-foreign-thread.py`.
+`test_a_program_ends_while_a_daemon_thread_collects_beneath_a_native_call`, which now also starts its thread by `_thread`, and `test_an_exit_does_not_wait_for_the_finalizers_of_what_has_piled_up_behind_a_collection`. Both are in `clients/python/tests/test_callers_code.py`.

@@ -190,6 +190,18 @@ def test_a_client_that_is_dropped_or_closed_gives_back_its_thread_and_files(shar
     asyncio.run(main())
 
 
+def test_a_closed_client_ends_its_thread_although_a_view_and_an_iterator_are_left(shared: Cluster) -> None:
+    """Bug 842."""
+    before = set(os.listdir("/proc/self/task"))
+    with shared.client() as own:
+        view, scan = own.table("default"), own.scan()
+        assert (started := set(os.listdir("/proc/self/task")) - before)
+    until("its thread has ended", lambda: started.isdisjoint(os.listdir("/proc/self/task")))
+    for call in (lambda: next(scan), lambda: view.get(b"k"), lambda: view.put(b"k", b"v"), lambda: view.put_many({b"k": b"v"})):
+        with pytest.raises(Refused, match="closed"):
+            call()
+
+
 def test_two_tasks_cannot_wait_for_one_iterator() -> None:
     async def main() -> None:
         async with AsyncClient("127.0.0.1:1", timeout=PATIENCE_S) as own:

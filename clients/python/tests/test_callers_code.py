@@ -63,7 +63,7 @@ def test_no_python_code_runs_beneath_a_native_call(client: Client) -> None:
 
 
 ENDS_DURING_A_COLLECTION = """
-import gc, sys, threading, time, rightlink
+import _thread, gc, sys, threading, time, rightlink
 
 class Lingering:
     def __del__(self, sleep=time.sleep):
@@ -88,16 +88,52 @@ client, main, begun, is_beneath = rightlink.Client(sys.argv[1]), threading.get_i
 sys.modules["lingering"] = Lingering()
 gc.callbacks.append(on_collection)
 gc.set_threshold(1)
-threading.Thread(target=work, daemon=True).start()
+{start}
 for _ in range(200):
     if not begun:
         time.sleep(0.01)
 """
 
 
-def test_a_program_ends_while_a_daemon_thread_collects_beneath_a_native_call(shared: Cluster) -> None:
-    """Bug 833."""
-    subprocess.run([sys.executable, "-c", ENDS_DURING_A_COLLECTION, shared.address], check=True, timeout=PATIENCE_S)
+@pytest.mark.parametrize("start", ["threading.Thread(target=work, daemon=True).start()", "_thread.start_new_thread(work, ())"])
+def test_a_program_ends_while_a_daemon_thread_collects_beneath_a_native_call(shared: Cluster, start: str) -> None:
+    """Bugs 833 and 840."""
+    program = ENDS_DURING_A_COLLECTION.format(start=start)
+    subprocess.run([sys.executable, "-c", program, shared.address], check=True, timeout=PATIENCE_S)
+
+
+ENDS_AS_GARBAGE_PILES_UP = """
+import gc, os, threading, time, rightlink
+
+class Piled:
+    def __del__(self, exit=os._exit):
+        exit(7)
+
+class Slow:
+    def __del__(self):
+        is_collecting.set()
+        while gc.get_threshold()[0]:
+            time.sleep(0.001)
+        time.sleep(0.5)
+
+def leave(garbage):
+    garbage.itself = garbage
+
+def work():
+    leave(Slow())
+    gc.collect()
+    threading.Event().wait()
+
+is_collecting = threading.Event()
+threading.Thread(target=work, daemon=True).start()
+is_collecting.wait()
+leave(Piled())
+"""
+
+
+def test_an_exit_does_not_wait_for_the_finalizers_of_what_has_piled_up_behind_a_collection() -> None:
+    """Bug 840. The interpreter alone would not run them either."""
+    subprocess.run([sys.executable, "-c", ENDS_AS_GARBAGE_PILES_UP], check=True, timeout=PATIENCE_S)
 
 
 def test_other_tasks_get_a_turn_for_each_page_of_an_export(shared: Cluster, client: Client) -> None:

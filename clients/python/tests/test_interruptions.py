@@ -214,6 +214,15 @@ def test_a_signal_ends_a_write_which_the_next_shuts_out_and_that_of_another_thre
         assert client.get_many([key, others_key]) == [b"next", b"patient"]
 
 
+def test_a_signals_handler_writes_the_key_of_the_call_that_it_has_interrupted(shared: Cluster) -> None:
+    key, tap = Key(7, 4, "P"), Wiretap(shared.proxy)
+    tap.fate_of, armed = for_value(b"interrupted", Fate.HOLD), [True]
+    with Client(tap.address, timeout=PATIENCE_S) as client:
+        with pytest.raises(Interruption), interrupting_every(0.01, lambda: tap.writes and armed and armed.pop() and client.put(key, b"last")):
+            client.put(key, b"interrupted")
+        assert client.get(key) == b"last"
+
+
 def test_closing_a_client_tells_what_became_of_each_of_many_writes(shared: Cluster, client: Client) -> None:
     records, tap = {Key(8, micros, "P"): b"v" for micros in range(5000)}, Wiretap(shared.proxy)
     tap.fate_of = lambda write: Fate.PASS if write.write_id.number <= 10 else Fate.MUTE

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::future::{BoxFuture, FutureExt, TryFutureExt};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -16,6 +16,7 @@ use rightlink_client::Error;
 
 use crate::convert::{raise, without_collecting};
 use crate::fork::Own;
+use crate::order::{Place, Written, beneath_a_call};
 use crate::running::Running;
 
 /// A blocked call lets Python run the handlers of signals this often.
@@ -29,14 +30,19 @@ type Answer = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 pub struct Call {
     /// The lock is never taken. It only makes the class `Sync`.
     work: Mutex<Option<Own<Work>>>,
-    #[pyo3(get)]
-    writes: bool,
 }
 
 struct Work {
     future: BoxFuture<'static, Result<Answer, Error>>,
-    /// This comes second, so that it is dropped after the future.
+    /// These come later, so that they are dropped after the future. The next write then finds this one shut out.
+    place: Option<Arc<Place>>,
     running: Arc<Running>,
+}
+
+/// Later writes of a call's keys wait for as long as this exists, even if the call has ended.
+#[pyclass(frozen, module = "rightlink._native")]
+pub struct Hold {
+    _place: Own<Arc<Place>>,
 }
 
 /// What a call can return to Python.
@@ -50,27 +56,34 @@ impl Call {
         running: Arc<Running>,
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        Call::new(running.clone(), async move { running.unless_closed(read).await })
+        Call::new(running.clone(), None, async move {
+            running.bind().await?;
+            running.unless_closed(read).await
+        })
     }
 
-    pub fn write<T: Output>(
+    /// Makes a call that begins once the client's earlier writes of the same keys have ended.
+    pub fn write<T: Output, F: Future<Output = Result<T, Error>> + Send>(
         running: Arc<Running>,
-        write: impl Future<Output = Result<T, Error>> + Send + 'static,
+        written: Written,
+        write: impl FnOnce(Arc<Running>) -> F + Send + 'static,
     ) -> Call {
-        Call { writes: true, ..Call::new(running, write) }
+        let place = Arc::new(running.order.place_for(&running.client, written));
+        Call::new(running.clone(), Some(place.clone()), async move {
+            let running = running.in_turn(&place).await?;
+            running.bind().await?;
+            write(running).await
+        })
     }
 
     fn new<T: Output>(
         running: Arc<Running>,
+        place: Option<Arc<Place>>,
         work: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        let bound = running.clone();
-        let future = async move {
-            bound.bind().await?;
-            let output = work.await?;
-            Ok(Box::new(|py: Python<'_>| output.into_py_any(py)) as Answer)
-        };
-        Call { work: Mutex::new(Some(Own::new(Work { future: future.boxed(), running }))), writes: false }
+        let future =
+            work.map_ok(|output| Box::new(|py: Python<'_>| output.into_py_any(py)) as Answer).boxed();
+        Call { work: Mutex::new(Some(Own::new(Work { future, place, running }))) }
     }
 
     fn work(&mut self) -> &mut Option<Own<Work>> {
@@ -92,7 +105,7 @@ impl Call {
             if let Poll::Ready(ending) = py.detach(|| work.block_for(SIGNALS_EVERY)) {
                 return without_collecting(py, || ending.map_err(raise)?(py));
             }
-            py.check_signals()?;
+            beneath_a_call(|| py.check_signals())?;
         }
     }
 
@@ -104,6 +117,12 @@ impl Call {
             return Ok(None);
         };
         without_collecting(py, || (ending.map_err(raise)?(py)?,).into_py_any(py).map(Some))
+    }
+
+    /// Returns `None` unless it is a write that has not ended.
+    fn hold(&mut self) -> PyResult<Option<Hold>> {
+        let place = self.work().as_ref().map(Own::get).transpose()?.and_then(|work| work.place.clone());
+        Ok(place.map(|place| Hold { _place: Own::new(place) }))
     }
 
     /// Gives the call up, unless it has ended.

@@ -10,8 +10,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
 use rightlink_client::{
-    AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Grouping,
-    Revision, ScanRange, Selection,
+    AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Fences,
+    Grouping, Revision, ScanRange, Selection,
 };
 
 use crate::call::{Call, Output};
@@ -19,6 +19,7 @@ use crate::convert::{Data, Exception, Records, all_data, raise};
 use crate::feed::Changes;
 use crate::fork::{self, Own};
 use crate::items::Source;
+use crate::order::Written;
 use crate::running::{Running, Settings, closed};
 use crate::snapshots::{self, ConsistentExport, Keys};
 
@@ -113,11 +114,15 @@ impl Core {
         self.running().map(|running| Call::read(running.clone(), read(running)))
     }
 
-    fn write<T: Output, F>(&self, write: impl FnOnce(Arc<Running>) -> F) -> PyResult<Call>
+    fn write<T: Output, F>(
+        &self,
+        written: Written,
+        write: impl FnOnce(Arc<Running>) -> F + Send + 'static,
+    ) -> PyResult<Call>
     where
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        self.running().map(|running| Call::write(running.clone(), write(running)))
+        self.running().map(|running| Call::write(running, written, write))
     }
 }
 
@@ -198,7 +203,7 @@ impl Core {
     }
 
     fn put(&self, key: Data, value: Data) -> PyResult<Call> {
-        self.write(async |on| {
+        self.write(Written::key(&key.0), async |on| {
             Ok(on.client.put_returning_revision(key.0, value.0).await?.map_or(0, |new| new.0))
         })
     }
@@ -207,27 +212,33 @@ impl Core {
     fn put_if(&self, key: Data, value: Data, revision: Option<u64>) -> PyResult<Call> {
         let condition =
             revision.map_or(Condition::Absent, |revision| Condition::Revision(Revision(revision)));
-        self.write(async move |on| Ok(on.client.put_if(key.0, value.0, condition).await?.map(|new| new.0)))
+        self.write(Written::key(&key.0), async move |on| {
+            Ok(on.client.put_if(key.0, value.0, condition).await?.map(|new| new.0))
+        })
     }
 
     fn put_many(&self, records: &Bound<'_, PyList>) -> PyResult<Call> {
         let records =
             records.iter().map(|record| record.extract().map(|(Data(key), Data(value))| (key, value)));
-        let records = records.collect::<PyResult<_>>()?;
-        self.write(async |on| Ok(exceptions(on.bulk.put_many(records).await)))
+        let records = records.collect::<PyResult<Vec<_>>>()?;
+        let keys = records.iter().map(|(key, _)| key.clone()).collect();
+        self.write(Written::Each(keys), async |on| Ok(exceptions(on.bulk.put_many(records).await)))
     }
 
     fn delete(&self, key: Data) -> PyResult<Call> {
-        self.write(async |on| on.client.delete(key.0).await)
+        self.write(Written::key(&key.0), async |on| on.client.delete(key.0).await)
     }
 
     fn delete_if(&self, key: Data, revision: u64) -> PyResult<Call> {
-        self.write(async move |on| on.client.delete_if(key.0, Condition::Revision(Revision(revision))).await)
+        self.write(Written::key(&key.0), async move |on| {
+            on.client.delete_if(key.0, Condition::Revision(Revision(revision))).await
+        })
     }
 
     /// Returns the new revision, or else zero and a key whose condition failed.
     fn atomic(&self, steps: Vec<Step>) -> PyResult<Call> {
-        self.write(async |on| {
+        let keys = steps.iter().map(|Step(key, ..)| key.0.clone()).collect();
+        self.write(Written::Together(keys), async |on| {
             Ok(match on.client.atomic(steps.into_iter().map(Into::into)).await? {
                 AtomicOutcome::Written(revision) => (revision.0, None),
                 AtomicOutcome::ConditionFailed { key, .. } => (0, Some(key)),
@@ -237,11 +248,12 @@ impl Core {
 
     fn delete_many(&self, keys: &Bound<'_, PyList>) -> PyResult<Call> {
         let keys = all_data(keys)?;
-        self.write(async |on| Ok(exceptions(on.bulk.delete_many(keys).await)))
+        self.write(Written::Each(keys.clone()), async |on| Ok(exceptions(on.bulk.delete_many(keys).await)))
     }
 
     fn delete_range(&self, start: Data, end: Data) -> PyResult<Call> {
-        self.write(async |on| on.client.clear(start.0, Some(end.0)).await)
+        let range = Fences::new(&start.0, Some(&end.0));
+        self.write(Written::Range(range), async |on| on.client.clear(start.0, Some(end.0)).await)
     }
 
     /// Returns each parcel's scans, gap and staleness in milliseconds.

@@ -21,6 +21,7 @@ mod feed;
 mod fork;
 mod items;
 mod keys;
+mod order;
 mod running;
 mod snapshots;
 
@@ -30,7 +31,7 @@ mod native {
 
     #[pymodule_export]
     use crate::{
-        call::{Bell, Call},
+        call::{Bell, Call, Hold},
         core::{Core, Table},
         fork::{after_fork_in_child, after_fork_in_parent, before_fork},
         items::{Items, Source},

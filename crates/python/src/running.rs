@@ -3,14 +3,16 @@
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, FutureExt, TryFutureExt, select};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, Heritage, Options};
-use tokio::runtime::{Builder, EnterGuard, Runtime};
+use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, FailureKind, Heritage, Options};
+use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::watch;
+
+use crate::order::{Order, Place, Written};
 
 pub struct Settings {
     pub address: ClusterAddress,
@@ -26,14 +28,25 @@ impl Settings {
     }
 }
 
-/// Every call and iterator shares it, so the runtime outlasts all that need it.
+/// The thread ends when this is dropped. Nothing waits for that.
+pub struct Thread(Option<Runtime>);
+
+impl Drop for Thread {
+    fn drop(&mut self) {
+        self.0.take().expect("it is dropped once").shutdown_background();
+    }
+}
+
+/// Every call and iterator shares it, so the thread outlasts all that need it unless the client is closed.
 pub struct Running {
     pub client: Client,
     pub bulk: Bulk,
     pub settings: Arc<Settings>,
     is_closed: watch::Sender<bool>,
-    runtime: Option<Runtime>,
-    /// If this is a view of another, which then has the runtime.
+    pub order: Order,
+    runtime: Handle,
+    thread: Mutex<Option<Arc<Thread>>>,
+    /// If this is a view of another, which then has the thread.
     origin: Option<Arc<Running>>,
 }
 
@@ -62,7 +75,17 @@ impl Running {
         *heritage = Some(client.heritage());
         drop(heritage);
         let (bulk, is_closed) = (Bulk::new(client.clone()), watch::Sender::new(false));
-        Ok(Running { client, bulk, settings, is_closed, runtime: Some(runtime), origin: None })
+        let (runtime, thread) = (runtime.handle().clone(), Mutex::new(Some(Arc::new(Thread(Some(runtime))))));
+        Ok(Running {
+            client,
+            bulk,
+            settings,
+            is_closed,
+            order: Order::default(),
+            runtime,
+            thread,
+            origin: None,
+        })
     }
 
     /// Notes what a child that is forked now is to know.
@@ -74,12 +97,38 @@ impl Running {
     pub fn narrowed(self: Arc<Running>, client: Client) -> Running {
         let (bulk, settings, is_closed) =
             (Bulk::new(client.clone()), self.settings.clone(), self.is_closed.clone());
-        Running { client, bulk, settings, is_closed, runtime: None, origin: Some(self) }
+        let (order, runtime, thread) = (self.order.clone(), self.runtime.clone(), Mutex::default());
+        Running { client, bulk, settings, is_closed, order, runtime, thread, origin: Some(self) }
     }
 
-    /// Lets this thread poll the client's futures.
-    pub fn enter(&self) -> Option<EnterGuard<'_>> {
-        self.runtime.as_ref().map(Runtime::enter).or_else(|| self.origin.as_ref()?.enter())
+    /// Lets the caller poll the client's futures. A timer would panic if the client's thread ended meanwhile. Later polls find the
+    /// client closed, and look at no timer.
+    pub fn enter(&self) -> (EnterGuard<'_>, Option<Arc<Thread>>) {
+        match &self.origin {
+            Some(origin) => origin.enter(),
+            None => (self.runtime.enter(), self.own_thread().clone()),
+        }
+    }
+
+    fn own_thread(&self) -> MutexGuard<'_, Option<Arc<Thread>>> {
+        self.thread.lock().expect("nothing panics under this lock")
+    }
+
+    /// Takes a write's place and waits for its turn. Returns the client with the time that the write then has left.
+    pub async fn in_turn(self: Arc<Running>, place: &Place) -> Result<Arc<Running>, Error> {
+        let Some(turn) = place.take() else { return Ok(self) };
+        if !matches!(place.written, Written::Together(_)) {
+            self.unless_closed(turn.map(Ok)).await?;
+            return Ok(self);
+        }
+        let (began, timeout) = (Instant::now(), self.settings.timeout);
+        let too_late = |_| Error::Refused {
+            reason: "this client's earlier writes of the same key have not ended within the timeout".into(),
+            kind: Some(FailureKind::Busy),
+        };
+        self.unless_closed(tokio::time::timeout(timeout, turn).map_err(too_late)).await?;
+        let client = self.client.with_timeout(timeout.saturating_sub(began.elapsed()));
+        Ok(Arc::new(self.narrowed(client)))
     }
 
     /// Waits until it is clear which cluster is meant.
@@ -104,15 +153,15 @@ impl Running {
             self.is_closed.send_replace(true);
             self.client.leases().end_all();
             self.client.close();
+            self.own_thread().take();
         }
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
+        if self.own_thread().is_some() {
             self.client.leases().end_all();
-            runtime.shutdown_background();
         }
     }
 }

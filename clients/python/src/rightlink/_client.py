@@ -22,6 +22,8 @@ class Client(Handle):
     When one machine fails, calls go on through another, and a write still takes effect at most once. `timeout` is in
     seconds, for each key or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,
     with ca.pem, cert.pem and key.pem.
+
+    Writes that share a key are made one at a time, in the order in which they began.
     """
 
     get = blocking(_records.get)

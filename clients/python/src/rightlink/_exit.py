@@ -5,7 +5,6 @@ that is ending would then unwind that thread through Rust's frames, which aborts
 """
 
 import gc
-import threading
 import time
 import weakref
 
@@ -19,10 +18,12 @@ class Cycle:
 
 
 def stop_collecting() -> None:
-    """Lets no collection begin by itself, and waits for one that is under way. The interpreter still makes its last ones."""
-    if threading.active_count() == 1:
-        return
+    """Lets no collection begin by itself, and waits for one that is under way."""
     gc.set_threshold(0)
+    if not is_collecting():
+        gc.unfreeze()
+        return
+    # The interpreter would have made no further collection beside that one, so what piles up meanwhile stays frozen.
     deadline = time.monotonic() + PATIENCE_S
     while is_collecting() and time.monotonic() < deadline:
         time.sleep(0.001)
@@ -30,6 +31,8 @@ def stop_collecting() -> None:
 
 def is_collecting() -> bool:
     """A call for a collection does nothing while another thread has one under way."""
+    # Otherwise this would run the finalizers of all the other threads' garbage.
+    gc.freeze()
     garbage = weakref.ref(Cycle())
     gc.collect(0)
     return garbage() is not None

@@ -11,7 +11,7 @@ from ._errors import Error
 from ._feed import Update
 from ._key import Key
 
-__all__ = ["Bell", "Call", "Core", "Items", "Source", "Table"]
+__all__ = ["Bell", "Call", "Core", "Hold", "Items", "Source", "Table"]
 __all__ += ["after_fork_in_child", "after_fork_in_parent", "before_fork"]
 __all__ += ["fault_of_parcel", "is_text", "parse_bound", "parse_key", "show_bound", "show_bytes", "show_key"]
 
@@ -62,11 +62,13 @@ class Core:
 class Call(Generic[_T]):
     @classmethod
     def __class_getitem__(cls, key: object) -> GenericAlias: ...
-    @property
-    def writes(self) -> bool: ...
+    def hold(self) -> Hold | None: ...
     def wait(self) -> _T: ...
     def poll(self, bell: Bell, token: int) -> tuple[_T] | None: ...
     def cancel(self) -> None: ...
+
+@final
+class Hold: ...
 
 @final
 class Bell:

@@ -4,15 +4,19 @@ from __future__ import annotations
 
 import asyncio
 import itertools
+from collections import deque
 from collections.abc import AsyncIterator, Callable, Coroutine
 from functools import wraps
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ._handle import Handle
-from ._native import Bell, Call, Items
+from ._native import Bell, Call, Hold, Items
 
 T = TypeVar("T")
 P = ParamSpec("P")
+
+# A cancellation goes down by one task in each turn of the event loop. Programs nest their tasks less deeply than this.
+DEEPEST_TASK = 16
 
 
 def blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
@@ -30,17 +34,6 @@ def blocking(function: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:
     return call
 
 
-class WakingOfWrite(asyncio.Future[None]):
-    """Gives its write up as soon as it is cancelled. Its task hears of that later, when the next write may have been sent."""
-
-    call: Call[Any]
-
-    def cancel(self, msg: Any | None = None) -> bool:
-        if is_cancelled := super().cancel(msg):
-            self.call.cancel()
-        return is_cancelled
-
-
 class Waiter:
     """Finishes calls on the event loop in which it was made."""
 
@@ -52,17 +45,19 @@ class Waiter:
         self._bell, self._tokens = Bell(), itertools.count()
         # The loop listens to the bell only while calls wait, so that it keeps no idle client alive.
         self._waiting: dict[int, asyncio.Future[None]] = {}
+        # Each is kept until that turn. Turns are counted only while there are any.
+        self._holds: deque[tuple[int, Hold]] = deque()
+        self._turn = 0
 
     async def finish(self, call: Call[T]) -> T:
         token = next(self._tokens)
         try:
-            if call.writes and self._waiting:
-                # A task that was cancelled after it was woken, or that has yet to pass that on to its own tasks, has the next turn.
-                await asyncio.sleep(0)
+            # No variable here may have the hold, since an exception's traceback would keep that.
+            self._keep(call.hold())
             while (ending := call.poll(self._bell, token)) is None:
                 if not self._waiting:
                     self._loop.add_reader(self._bell.fileno(), self._wake)
-                self._waiting[token] = woken = self._waking_of(call)
+                self._waiting[token] = woken = self._loop.create_future()
                 await woken
             return ending[0]
         finally:
@@ -70,12 +65,24 @@ class Waiter:
             if self._waiting.pop(token, None) is not None and not self._waiting:
                 self._loop.remove_reader(self._bell.fileno())
 
-    def _waking_of(self, call: Call[T]) -> asyncio.Future[None]:
-        if not call.writes:
-            return self._loop.create_future()
-        woken = WakingOfWrite(loop=self._loop)
-        woken.call = call
-        return woken
+    def _keep(self, hold: Hold | None) -> None:
+        """Keeps later writes of the same keys back for some turns, however soon this one is answered.
+
+        The tasks beneath one that was just cancelled run on until that reaches them, and may yet begin a write. It is then
+        cancelled before it is sent.
+        """
+        if hold is None:
+            return
+        if not self._holds:
+            self._loop.call_soon(self._count_turn)
+        self._holds.append((self._turn + DEEPEST_TASK, hold))
+
+    def _count_turn(self) -> None:
+        self._turn += 1
+        while self._holds and self._holds[0][0] <= self._turn:
+            self._holds.popleft()
+        if self._holds:
+            self._loop.call_soon(self._count_turn)
 
     def _wake(self) -> None:
         for token in self._bell.take():

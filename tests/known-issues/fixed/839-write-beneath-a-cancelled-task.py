@@ -1,14 +1,12 @@
 """A task is cancelled whose write is beneath two calls of `wait_for`, and the same key is put at once. That put must stay.
 
-In the control the cancelled task is awaited first. From Python 3.12 on `wait_for` makes no task, so the case misses the bug there.
+From Python 3.12 on `wait_for` makes no task, so the case shows nothing there.
 """
 
-# fails sometimes
-# passes: control
+# passes
 
 import asyncio
 import contextlib
-import sys
 import time
 
 import rightlink
@@ -35,8 +33,6 @@ async def count_replaced(addresses):
             await asyncio.sleep(0)
             await asyncio.sleep(0)
             task.cancel()
-            if "control" in sys.argv:
-                await asyncio.wait([task])
             with contextlib.suppress(rightlink.Error):
                 await client.put(key, b"confirmed")
                 confirmed.append(key)
