@@ -6,14 +6,8 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 
 | Area | Lead |
 |---|---|
-| Tables | `table list` on the small side of a partition prints an old list, and exits with 0. `status` shows no pending drop |
+| Tables | `status` shows no pending drop |
 | Snapshots | Before `upgrade finalize`, a keep in a mixed cluster still called an open snapshot closed, probably at a machine of `d796e2ab`. In format 10, one released snapshot of about 170 stayed listed |
-| Files | In a table of bytes, a header with other names, such as `Name,Code`, is stored as a record, with a note |
-| Python | A closed client keeps its thread while a view or an iterator is referenced |
-| Python | Beside daemon threads that keep making objects with slow finalizers, an exit took over 30 s, probably by the fix of bug 833. `keep_snapshot` of a dropped table returns `True` at a machine that has just woken |
-| Snapshots | A partial `snapshot list` prints another table's gap as raw bytes |
-| `local up` | `kill` can miss a node that has only just started, and its error then hides the first one |
-| `check` | It counts entries of the parcel index as records |
 | Full disks | A group whose follower had just run out of room logged about 150 entries in five seconds, with no request |
 | `where` | Beside a link that was broken one way, two lookups were refused as overload at a light load |
 
@@ -21,8 +15,7 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 
 | Area | Lead |
 |---|---|
-| Tables | A read that passes the leader's gate just before a drop is logged could be served after the first purge. A few messages print a key of bytes as a scan's |
-| Snapshots | A keep or a release that fails for one range has acted on the others, and the libraries call it refused. Thinning history is not paced by the disk's room. Another name with the role `backup` can take a hold over |
+| Snapshots | Thinning history is not paced by the disk's room |
 | Readiness | An idle machine is ready at the first probe after its disk hangs |
 | Damage | `delete --unreadable` gives up the sound parts of a leaf that only a machine of `d796e2ab` holds |
 | Room | A kept replica with doubtful writes may wait in `set_aside` for good |

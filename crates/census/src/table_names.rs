@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_client::ScanKey;
+use rightlink_client::{ScanKey, name_of_table, show_in_tables};
 use rightlink_protocol::roster::Catalogue;
 use rightlink_tree::Fences;
-use rightlink_wire::{RESERVED_START, TableId, ordinary_keys};
+use rightlink_wire::TableId;
 use serde_json::{Value, json};
 
 /// The names that some tables have, or had.
@@ -27,21 +27,15 @@ impl From<&Catalogue> for TableNames {
 impl TableNames {
     /// Returns ``LOW..HIGH of the table `NAME` `` for each table that has some of the keys. Its bounds can be given with `--table NAME`.
     pub fn show(&self, keys: &Fences) -> String {
-        let (first, last) = (TableId::of(&keys.low), keys.high.key().and_then(|high| TableId::of(high)));
-        if first.is_none() && last.is_none() && !keys.high.is(RESERVED_START) {
-            return ScanKey::show_range(keys);
-        }
-        let mut ids = Vec::from_iter(self.0.keys().copied().chain(first).chain(last));
-        ids.sort();
-        ids.dedup();
-        let in_table = |id: TableId| {
-            let show = if id.kind().is_timed { ScanKey::show_range } else { ScanKey::show_range_of_bytes };
-            Some(format!("{} of the table `{}`", show(&id.own_part(keys)?), self.name(id)))
-        };
-        let of_scans = keys
-            .intersect(&ordinary_keys())
-            .map(|own| format!("{} of the default table", ScanKey::show_range(&Fences::new(&own.low, None))));
-        Vec::from_iter(of_scans.into_iter().chain(ids.into_iter().filter_map(in_table))).join(", ")
+        show_in_tables(keys, &self.0)
+    }
+
+    /// Puts the names into a message from somebody who knew only the tables' numbers.
+    pub fn put_into(&self, message: &str) -> String {
+        let named = |name: &str| format!("of the table `{name}`");
+        self.0.iter().fold(message.into(), |message, (&id, name)| {
+            message.replace(&named(&name_of_table(id, &BTreeMap::new())), &named(name))
+        })
     }
 
     /// Returns `from` and `to`, and also `table` if the keys begin in another than the default one. They then end with it at the latest.
@@ -51,13 +45,8 @@ impl TableNames {
             return of_scans(keys);
         };
         let mut range = if id.kind().is_timed { of_scans(&own) } else { bytes_to_json(&own) };
-        range["table"] = self.name(id).into();
+        range["table"] = name_of_table(id, &self.0).into();
         range
-    }
-
-    /// No table can have the name that stands in for a forgotten one.
-    fn name(&self, id: TableId) -> String {
-        self.0.get(&id).cloned().unwrap_or_else(|| format!("#{}", id.number()))
     }
 }
 

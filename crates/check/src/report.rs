@@ -22,6 +22,8 @@ pub struct Report {
     pub nodes: Vec<u64>,
     /// In the leaves that could be read.
     pub records: u64,
+    /// Those of the `records` that are entries of the parcel index. They are told apart from format 11 on.
+    pub entries: u64,
     /// The leaves that are missing from `records`, because the replica that speaks for them cannot read them.
     pub unreadable_leaves: u64,
     /// How many leaves each replica cannot read, whether it leads or follows.
@@ -100,6 +102,7 @@ impl Report {
         self.nodes.resize(self.nodes.len().max(other.nodes.len()), 0);
         self.nodes.iter_mut().zip(other.nodes).for_each(|(ours, theirs)| *ours += theirs);
         self.records += other.records;
+        self.entries += other.entries;
         self.unreadable_leaves += other.unreadable_leaves;
         other
             .damaged
@@ -132,6 +135,7 @@ impl Report {
         self.sealed_leaves += counts.sealed_leaves;
         self.segments += counts.segments;
         self.records += counts.records;
+        self.entries += counts.ext.entries;
         self.most_children = self.most_children.max(counts.most_children);
     }
 

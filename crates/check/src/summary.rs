@@ -1,6 +1,8 @@
 //! What a machine verifies by itself, and how it sums up the rest for the [overview](crate::Overview).
 
-use rightlink_core::admin::{ContentsReport, FactSum, NodeCounts, NodeReport, Stretch, Summary};
+use rightlink_core::admin::{
+    ContentsReport, FactSum, NodeCounts, NodeCountsExt, NodeReport, Stretch, Summary,
+};
 use rightlink_core::codec;
 use rightlink_tree::{Fact, Fences, GroupId, Key};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -90,6 +92,7 @@ impl Summariser {
                 most_children: last.counts.most_children.max(counts.most_children),
                 segments: last.counts.segments + counts.segments,
                 sealed_leaves: last.counts.sealed_leaves + counts.sealed_leaves,
+                ext: NodeCountsExt { entries: last.counts.ext.entries + counts.ext.entries },
             };
         } else {
             self.bytes += entry_bytes(&fact.fences);
@@ -104,7 +107,8 @@ pub(crate) fn counts_of(node: &NodeReport) -> NodeCounts {
     let one = NodeCounts { nodes, segments, sealed_leaves: segments * nodes, ..NodeCounts::default() };
     match &node.contents {
         &ContentsReport::Leaf { records, .. } => {
-            NodeCounts { records, empty_leaves: u64::from(records == 0), ..one }
+            let ext = NodeCountsExt { entries: node.ext.entries };
+            NodeCounts { records, empty_leaves: u64::from(records == 0), ext, ..one }
         }
         ContentsReport::Interior { children } => NodeCounts { most_children: children.len() as u64, ..one },
         ContentsReport::Unreadable => one,

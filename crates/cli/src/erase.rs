@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rightlink_access::Addressing;
-use rightlink_client::{Client, Error, FailureKind, Scan, ScanKey};
+use rightlink_client::{Client, Error, FailureKind, Scan};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Write};
 
@@ -41,7 +41,7 @@ pub async fn erase(target: &Target, range: &Fences) -> Result {
 /// Shows how far it has got, if stderr is a terminal. Nobody counts the records, as they are not read.
 async fn clear(client: &Client, range: &Fences) -> std::result::Result<(), Error> {
     let ((from, to), progress) = (bounds(range), ProgressBar::new_spinner());
-    let show = |reached: &[u8]| progress.set_message(format!("removed up to {}", ScanKey::show(reached)));
+    let show = |reached: &[u8]| progress.set_message(format!("removed up to {}", client.show_bound(reached)));
     let cleared = client.clear_with_progress(from, to, show).await;
     progress.finish_and_clear();
     cleared

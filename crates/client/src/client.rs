@@ -18,9 +18,7 @@ use crate::driver::{Answer, Call, Caller, Driver};
 use crate::heritage::{Heritage, Learnt};
 use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
-use crate::{
-    AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanKey, ScanRange,
-};
+use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, ReceiptLog, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
@@ -284,7 +282,7 @@ impl Client {
                 }
                 Ok(_) => return Err(mismatch(true)),
                 Err(error) if begun => {
-                    let (reached, reason) = (ScanKey::show(&from), error.reason());
+                    let (reached, reason) = (self.show_bound(&from), error.reason());
                     let reason = format!("the keys before {reached} are removed, and then: {reason}");
                     return Err(Error::Unknown { reason: error.why().saying(reason) });
                 }

@@ -1,9 +1,12 @@
 //! Errors that say what happened, whether anything was changed, and what to do next.
 
+use std::collections::BTreeMap;
+
 use rightlink_core::client::{self as routing, Cause};
 use rightlink_wire::{Explanation, Failure, FailureKind, Reason};
 
 use crate::ScanKey;
+use crate::tables::{has_bound_in_table, show_in_tables};
 
 /// Why a call failed. Its variant says whether anything was changed, and [`Error::why`] tells a program more.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -14,7 +17,7 @@ pub enum Error {
     /// Nothing was changed, and nothing will be. `kind` is what a machine said, if one answered.
     #[error("refused: {reason}.\nNothing was changed. {}", advice(*.kind, .reason.reason))]
     Refused { reason: Explanation, kind: Option<FailureKind> },
-    /// The write may have been applied, or may yet be. A read never ends so.
+    /// The change may have been made, or may yet be. A read never ends so.
     #[error(
         "outcome unknown: {reason}.\nThe change may have been made, or may yet be. \
          See `rightlink status`, then read it back or make it again."
@@ -134,6 +137,9 @@ fn describe(failure: &Failure) -> Explanation {
     let may_be_cut_off = failure.kind == FailureKind::Unavailable && failure.may_be_cut_off;
     let caveat = if may_be_cut_off { ", says a machine that may be cut off itself" } else { "" };
     let text = match &failure.range {
+        Some(range) if has_bound_in_table(range) => {
+            format!("{}: {message}{caveat}", show_in_tables(range, &BTreeMap::new()))
+        }
         Some(range) => format!("{}: {message}{caveat}", ScanKey::show_range(range)),
         None => format!("{message}{caveat}"),
     };

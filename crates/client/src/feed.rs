@@ -18,7 +18,7 @@ use crate::client::mismatch;
 use crate::driver::Answer;
 use crate::feed_clock::FeedClock;
 use crate::feed_cursors::{decode, encode, pieces_in};
-use crate::{Client, Error, ScanKey, Table};
+use crate::{Client, Error, Table};
 
 /// Pages that have been read ahead come at once, so the thread's other tasks get a turn after so many.
 const PAGES_A_TURN: usize = 128;
@@ -104,7 +104,7 @@ impl Client {
             return Err(Error::invalid("a feed needs at least one range, and its ranges must ascend".into()));
         }
         if !cursors.iter().map(Cursor::range).eq(ranges) {
-            let shown = Vec::from_iter(cursors.iter().take(3).map(|it| ScanKey::show_range(it.range())));
+            let shown = Vec::from_iter(cursors.iter().take(3).map(|it| self.show_range(it.range())));
             let more = if cursors.len() > shown.len() { " and more" } else { "" };
             return Err(Error::invalid(format!(
                 "the cursor is for another range, {}{more}",

@@ -93,4 +93,4 @@ pub use scan::{Pages, ScanError, ScanRange};
 pub use scan_key::{KeyError, ScanKey};
 pub use selection::Selection;
 pub use snapshots::Leases;
-pub use tables::{MAX_TABLE_KEY_BYTES, Table};
+pub use tables::{MAX_TABLE_KEY_BYTES, Table, name_of_table, show_in_tables};

@@ -5,7 +5,7 @@ use futures_util::Stream;
 use rightlink_tree::Rows;
 use rightlink_wire::{Receipt, Scan, Seen};
 
-use crate::{Client, Error, ScanKey};
+use crate::{Client, Error};
 
 /// The keys `[from, to)`. The default is everything, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -40,7 +40,7 @@ impl ScanRange {
 
 /// A scan met a range that it could not read. It has skipped nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{error}\nThe scan is incomplete. Its cursor is {}.", .rest.cursor().map_or("the end".into(), |key| ScanKey::show(key)))]
+#[error("{error}\nThe scan is incomplete.")]
 pub struct ScanError {
     pub error: Error,
     /// What is still to be read. Pass it to [`Client::scan`] to carry on.

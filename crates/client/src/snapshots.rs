@@ -74,7 +74,7 @@ impl Client {
         let first_span = UNCONFIRMED.0 + self.timeout.min(UNCONFIRMED.1);
         let (lease, opened, _) = self.open_leased(keys, keep.min(first_span)).await?;
         // This also ends those that other attempts have opened.
-        let time_left = match self.keep_snapshot(opened.snapshot.id, keys, keep).await {
+        let time_left = match self.try_to_keep(opened.snapshot.id, keys, keep).await {
             Ok(Some(kept)) => kept.time_left,
             _ if keep <= first_span => opened.time_left,
             Ok(None) => {
@@ -100,7 +100,7 @@ impl Client {
 
     /// Keeps the snapshot for so long from now on. Returns `None` if it is no longer open.
     ///
-    /// That holds for all of it, or the error names keys for which it does not. `keys` says where to look first, must be within the
+    /// That holds for all of it. If it may hold for only a part, the error is [`Error::Unknown`], so call this again. `keys` says where to look first, must be within the
     /// role's rights, and bounds what the answer shows. Only an admin or the caller that has opened it can shorten its time.
     pub async fn keep_snapshot(
         &self,
@@ -108,6 +108,23 @@ impl Client {
         keys: &Fences,
         keep: Duration,
     ) -> Result<Option<OpenSnapshot>, Error> {
+        self.try_to_keep(id, keys, keep).await.map_err(|error| match error {
+            Error::Refused { kind: Some(FailureKind::Denied), .. } => error,
+            Error::Refused { reason, .. } if !error.is_beyond_snapshot() => Error::Unknown { reason },
+            error => error,
+        })
+    }
+
+    /// Does the same, but a refusal may have taken effect for some keys.
+    async fn try_to_keep(
+        &self,
+        id: SnapshotId,
+        keys: &Fences,
+        keep: Duration,
+    ) -> Result<Option<OpenSnapshot>, Error> {
+        if !keep.is_zero() {
+            self.unless_table_is_dropped().await?;
+        }
         Ok(self.wish(keys, SnapshotWish::Keep(id, keep), Nonce::NONE).await?.0.pop())
     }
 

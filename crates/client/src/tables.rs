@@ -1,11 +1,13 @@
 //! Tables. A client of one has its users' keys, and this is the only place where those become the tree's and back.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rightlink_core::admin::{AdminReply, AdminRequest};
 use rightlink_tree::{Fences, MAX_KEY_BYTES};
 use rightlink_wire::{
-    DEFAULT_TABLE, Failure, Keys, Op, Outcome, Scope, TABLE_PREFIX_BYTES, TableId, TableKind,
+    DEFAULT_TABLE, Failure, Keys, Op, Outcome, RESERVED_START, Reason, Scope, TABLE_PREFIX_BYTES, TableId,
+    TableKind, ordinary_keys,
 };
 
 use crate::client::mismatch;
@@ -42,11 +44,44 @@ impl Table {
 
     /// Moves the failure's range into its message, as this table's users write it.
     pub(crate) fn put_range_in_words(&self, failure: &mut Failure) {
-        let show = if self.kind().is_timed { ScanKey::show_range } else { ScanKey::show_range_of_bytes };
         if let Some(keys) = failure.range.take().and_then(|keys| self.id.own_part(&keys)) {
-            failure.message = format!("{} of the table `{}`: {}", show(&keys), self.name, failure.message);
+            failure.message = format!("{}: {}", show_own(self.id, &self.name, &keys), failure.message);
         }
     }
+}
+
+/// Returns a range of a table's own keys, with bounds that can be given with `--table NAME`.
+fn show_own(id: TableId, name: &str, keys: &Fences) -> String {
+    let show = if id.kind().is_timed { ScanKey::show_range } else { ScanKey::show_range_of_bytes };
+    format!("{} of the table `{name}`", show(keys))
+}
+
+pub(crate) fn has_bound_in_table(keys: &Fences) -> bool {
+    tables_of_bounds(keys).next().is_some()
+}
+
+fn tables_of_bounds(keys: &Fences) -> impl Iterator<Item = TableId> {
+    [Some(&keys.low), keys.high.key()].into_iter().filter_map(|bound| TableId::of(bound?))
+}
+
+/// Returns a range of the tree as ``LOW..HIGH of the table `NAME` ``, for each table that has some of its keys.
+#[doc(hidden)]
+pub fn show_in_tables(keys: &Fences, names: &BTreeMap<TableId, String>) -> String {
+    if !has_bound_in_table(keys) && !keys.high.is(RESERVED_START) {
+        return ScanKey::show_range(keys);
+    }
+    let ids = BTreeSet::from_iter(names.keys().copied().chain(tables_of_bounds(keys)));
+    let in_table = |id: TableId| Some(show_own(id, &name_of_table(id, names), &id.own_part(keys)?));
+    let of_scans = keys
+        .intersect(&ordinary_keys())
+        .map(|own| format!("{} of the default table", ScanKey::show_range(&Fences::new(&own.low, None))));
+    Vec::from_iter(of_scans.into_iter().chain(ids.into_iter().filter_map(in_table))).join(", ")
+}
+
+/// No table can have the name that stands in for an unknown one.
+#[doc(hidden)]
+pub fn name_of_table(id: TableId, names: &BTreeMap<TableId, String>) -> String {
+    names.get(&id).cloned().unwrap_or_else(|| format!("#{}", id.number()))
 }
 
 impl From<&rightlink_core::roster::Table> for Table {
@@ -152,6 +187,30 @@ impl Client {
         let mut client = self.clone();
         client.space = KeySpace::Tree;
         client
+    }
+
+    /// Returns a bound as the users of this client's table write it.
+    #[doc(hidden)]
+    pub fn show_bound(&self, bound: &[u8]) -> String {
+        let is_of_bytes = self.current_table().is_some_and(|table| !table.kind().is_timed);
+        if is_of_bytes { ScanKey::show_bytes(bound) } else { ScanKey::show(bound) }
+    }
+
+    /// Does the same for a range.
+    pub(crate) fn show_range(&self, keys: &Fences) -> String {
+        self.current_table()
+            .map_or_else(|| ScanKey::show_range(keys), |table| show_own(table.id, &table.name, keys))
+    }
+
+    /// Fails if this client's table is found to be gone. A request that reads none of its records meets no leader who would say so.
+    pub(crate) async fn unless_table_is_dropped(&self) -> Result<(), Error> {
+        let Some(table) = self.current_table() else { return Ok(()) };
+        let is_gone = match self.table(table.name()).await {
+            Ok(present) => present.current_table() != Some(table),
+            Err(error) => error.why() == Reason::NoSuchTable,
+        };
+        let dropped = || Error::Invalid { reason: Reason::NoSuchTable.saying("the table has been dropped") };
+        if is_gone { Err(dropped()) } else { Ok(()) }
     }
 
     async fn ask_for_tables(

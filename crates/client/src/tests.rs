@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, Stamp, frame};
+use rightlink_core::admin::AdminReply;
+use rightlink_core::roster;
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, Stamp, TableId, frame};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
-use crate::{Client, FailureKind, Options};
+use crate::{Client, FailureKind, Fences, Options, Reason, SnapshotId, TableKind};
 
 /// Returns the client of a machine that takes one connection, and sends its answers at 10 KB a second.
 async fn client_of(answer: fn(&Op) -> Outcome) -> Client {
@@ -57,6 +59,44 @@ async fn a_write_shuts_out_one_whose_future_was_dropped() {
         () = ARRIVED.notified() => {}
     }
     assert_eq!(client.put("key", "v").await, Ok(()));
+}
+
+/// Returns a table of bytes, which has the same name whatever its number.
+fn loads(number: u32) -> roster::Table {
+    let id = TableId::new(TableKind { is_timed: false, is_atomic: false }, number);
+    roster::Table { id, name: "loads".into(), retention: None, ext: Default::default() }
+}
+
+/// Bug 856. The keep itself is judged by an older roster than the name.
+#[tokio::test]
+async fn no_snapshot_is_kept_through_a_table_that_has_been_made_again() {
+    let client = client_of(|op| match op {
+        Op::Admin(_) => AdminReply::Tables(vec![loads(2)]).into(),
+        Op::Snapshots(_) => Outcome::Snapshots(Vec::new()),
+        _ => Outcome::Pong,
+    })
+    .await;
+    let keep = async |number| {
+        let view = client.with_table(Some((&loads(number)).into()));
+        view.keep_snapshot(SnapshotId(1), &Fences::all(), Duration::from_secs(60)).await
+    };
+    assert_eq!(keep(1).await.unwrap_err().why(), Reason::NoSuchTable);
+    assert_eq!(keep(2).await, Ok(None));
+}
+
+/// Bug 860.
+#[tokio::test]
+async fn a_range_delete_says_how_far_it_got_as_its_table_writes_keys() {
+    let client = client_of(|op| match op {
+        Op::Write { write, .. } if write.key().ends_with(b"a") => {
+            Outcome::Cleared { cursor: Some(loads(1).id.key(b"b/17").into()) }
+        }
+        Op::Write { .. } => Outcome::failed(FailureKind::Invalid, "no further"),
+        _ => Outcome::Located { path: Vec::new() },
+    })
+    .await;
+    let error = client.with_table(Some((&loads(1)).into())).clear("a", None).await.unwrap_err();
+    assert!(error.reason().starts_with("the keys before b/17 are removed"), "{error}");
 }
 
 #[tokio::test]

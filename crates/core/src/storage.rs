@@ -305,6 +305,7 @@ pub struct Digest {
     pub contents: ContentsReport,
     pub size: Size,
     pub has_stray_entries: bool,
+    pub entries: u64,
 }
 
 impl Digest {
@@ -313,6 +314,7 @@ impl Digest {
             contents: ContentsReport::of_leaf(records),
             size: Size::of(records),
             has_stray_entries: crate::admin::has_stray_entries(records),
+            entries: crate::admin::count_entries(records),
         }
     }
 }

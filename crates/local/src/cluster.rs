@@ -135,7 +135,8 @@ impl LocalCluster {
 
     /// The node's process, if it is running or paused.
     pub fn pid(&self, node: usize) -> Option<u32> {
-        self.recorded_pid(node).filter(|&pid| process::runs_node(pid, &self.data_dir(node)))
+        self.recorded_pid(node)
+            .filter(|&pid| process::runs_node(pid, &self.data_dir(node)) || self.is_live_child(pid))
     }
 
     fn recorded_pid(&self, node: usize) -> Option<u32> {
@@ -144,19 +145,18 @@ impl LocalCluster {
 
     /// Fails with the node's last words if it is not running.
     pub fn require_running(&self, node: usize) -> Result<(), LocalError> {
-        if self.pid(node).is_some() || self.is_live_child(node) {
+        if self.pid(node).is_some() {
             return Ok(());
         }
         let last_words = self.end_of_log(node, LOG_LINES_QUOTED);
         Err(LocalError::Exited { node, log: self.log_path(node), last_words })
     }
 
-    /// Whether the node is a child that has not exited. Until a new child is next given a core, it may still show its parent's
+    /// Whether this is a child that has not exited. Until a new child is next given a core, it may still show its parent's
     /// command line, and so pass for a stranger.
-    fn is_live_child(&self, node: usize) -> bool {
-        let pid = self.recorded_pid(node);
+    fn is_live_child(&self, pid: u32) -> bool {
         let mut children = self.children.lock().unwrap_or_else(PoisonError::into_inner);
-        children.iter_mut().any(|child| Some(child.id()) == pid && matches!(child.try_wait(), Ok(None)))
+        children.iter_mut().any(|child| child.id() == pid && matches!(child.try_wait(), Ok(None)))
     }
 
     pub fn end_of_log(&self, node: usize, lines: usize) -> String {
@@ -264,9 +264,10 @@ impl LocalCluster {
     /// Crashes the nodes, as nearly at once as can be, and returns when they are gone.
     pub fn kill(&self, nodes: &[usize]) -> Result<(), LocalError> {
         let pids: Vec<u32> = nodes.iter().filter_map(|&node| self.pid(node)).collect();
-        for pid in pids {
+        for &pid in &pids {
             process::send(pid, Signal::Kill);
         }
+        pids.into_iter().for_each(|pid| process::await_end(|| self.is_live_child(pid)));
         for &node in nodes {
             if let Some(pid) = self.pid(node) {
                 return Err(LocalError::Undying { node, pid });
@@ -334,4 +335,18 @@ fn remove<'p>(path: &'p Path, by: fn(&'p Path) -> std::io::Result<()>) -> Result
         Err(error) if error.kind() != ErrorKind::NotFound => Err(LocalError::io("remove", path)(error)),
         _ => Ok(()),
     }
+}
+
+/// Bug 861.
+#[test]
+fn a_node_is_killed_before_it_shows_its_own_command_line() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join(SETTINGS_FILE), r#"{"nodes": 1, "base_port": 1}"#).unwrap();
+    let cluster = LocalCluster::open(dir.path(), Path::new("never run")).unwrap();
+    let child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+    let process = PathBuf::from(format!("/proc/{}", child.id()));
+    fs::write(cluster.pid_path(0), child.id().to_string()).unwrap();
+    cluster.children.lock().unwrap().push(child);
+    cluster.kill(&[0]).unwrap();
+    assert!(!process.exists());
 }

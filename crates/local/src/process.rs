@@ -45,6 +45,14 @@ pub(crate) fn runs_node(pid: u32, dir: &Path) -> bool {
     }
 }
 
+/// Waits for a process that has been killed, for as long as dying may take.
+pub(crate) fn await_end(is_alive: impl Fn() -> bool) {
+    let deadline = Instant::now() + TRANSITION;
+    while is_alive() && Instant::now() < deadline {
+        sleep(POLL);
+    }
+}
+
 /// Returns all of the command line, or nothing. It takes several reads, and ends early if the process dies between them.
 fn command_line(pid: u32) -> Vec<u8> {
     let read = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();

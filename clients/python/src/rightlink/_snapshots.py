@@ -43,7 +43,7 @@ async def open_snapshot(client: Handle, start: bytes = b"", end: bytes | None = 
 async def keep_snapshot(client: Handle, snapshot: Snapshot | str, keep: float | timedelta) -> bool:
     """Keeps the snapshot for so many seconds from now on. Returns False if it is no longer open.
 
-    That holds for all of the snapshot, whichever table this client is for. `Refused` names keys for which it does not, so call it again.
+    That holds for all of the snapshot, whichever table this client is for. After `OutcomeUnknown` it may hold for only a part, so call it again.
     """
     name, keys = (snapshot.id, snapshot.keys) if isinstance(snapshot, Snapshot) else (snapshot, (b"", None))
     return await client._finish(client._core.keep_snapshot(name, keys, seconds_of(keep)))

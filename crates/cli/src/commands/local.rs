@@ -128,12 +128,10 @@ async fn up(
             Ok(cluster) => return Ok((local, cluster)),
             Err(failure) => failure,
         };
-        if is_fresh {
-            local.destroy()?
-        } else {
-            local.kill(&local.nodes())?
-        }
-        return Err(failure.exit.because(format!("{}\nNo node was left running.", failure.message)));
+        let undone = if is_fresh { local.destroy() } else { local.kill(&local.nodes()) };
+        let sequel =
+            undone.map_or_else(|error| format!("Then {error}"), |()| "No node was left running.".into());
+        return Err(failure.exit.because(format!("{}\n{sequel}", failure.message)));
     }
     let local = opened?;
     if wishes.over(local.settings()) != *local.settings() {

@@ -161,8 +161,10 @@ async fn list(target: &Target, json: bool) -> Result {
             if !reachable.is_empty() {
                 print(&reachable, &names, json)?;
             }
-            Err(Exit::Refused
-                .because(format!("The list is partial: {}. See `rightlink status`.", error.reason())))
+            Err(Exit::Refused.because(format!(
+                "The list is partial: {}. See `rightlink status`.",
+                names.put_into(error.reason())
+            )))
         }
         all => print(&all?, &names, json),
     }

@@ -1,9 +1,11 @@
 //! `rightlink table`
 
-use rightlink_client::Table;
-use rightlink_protocol::Depots;
+use std::time::Instant;
+
+use rightlink_client::{Error, FailureKind, Table};
 use rightlink_protocol::admin::Setting;
 use rightlink_protocol::roster::{Roster, TableChange, check_table_name};
+use rightlink_protocol::{Depots, Format};
 use rightlink_tree::Fences;
 use rightlink_wire::DEFAULT_TABLE;
 use serde_json::json;
@@ -14,6 +16,7 @@ use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
 use crate::output::{self, note};
 use crate::target::Target;
+use crate::wait;
 
 const INDEX_TABLE: &str = "system.parcels";
 
@@ -93,7 +96,7 @@ fn name(text: &str) -> std::result::Result<String, String> {
 pub async fn run(target: &Target, Args { action }: Args) -> Result {
     match action {
         Action::Create { name, key, atomic, retention } => create(target, name, key, atomic, retention).await,
-        Action::List { json } => list(&target.fleet()?.newest_roster().await?, json),
+        Action::List { json } => list_current(target, json).await,
         Action::Set { name, retention, consent } => set_retention(target, name, retention, consent).await,
         Action::Drop { name, consent } => {
             let id = enter(target, &name).await?.id();
@@ -147,6 +150,30 @@ async fn set_retention(target: &Target, name: String, span: Span, consent: Conse
     retention::await_logs(&target.fleet()?, target.timeout).await?;
     note(format!("The retention of `{name}` is now {outcome}."));
     Ok(())
+}
+
+/// Prints the best list that there is, and fails if the machines that gave it may have missed a change.
+async fn list_current(target: &Target, json: bool) -> Result {
+    let (fleet, deadline) = (target.fleet()?, Instant::now() + target.timeout);
+    let mut current = fleet.current_roster(&fleet.newest_roster().await?).await?;
+    while current.is_in_doubt && Instant::now() < deadline {
+        wait::pause(1).await;
+        current = fleet.current_roster(&current.roster).await?;
+    }
+    // No roster of format 10 can be confirmed, but a machine that is cut off from its groups refuses this.
+    let is_cut_off =
+        current.roster.format() == Format::V10 && is_unavailable(target.client().await?.tables().await);
+    list(&current.roster, json)?;
+    if !current.is_in_doubt && !is_cut_off {
+        return Ok(());
+    }
+    Err(Exit::Refused.because(
+        "The list may be out of date, since the roster's group cannot be reached to confirm it. See `rightlink status`.",
+    ))
+}
+
+fn is_unavailable<T>(answer: std::result::Result<T, Error>) -> bool {
+    matches!(answer, Err(Error::Refused { kind: Some(FailureKind::Unavailable), .. }))
 }
 
 fn list(roster: &Roster, json: bool) -> Result {

@@ -93,7 +93,9 @@ async fn many_and_large_scans_of_a_long_id_come_in_order_and_their_entries_go_wi
 
     cluster.run("set retention 8s --depots 1 --yes").succeeds();
     until("depot 1 has lost its records and their entries", || {
-        cluster.run("check --json").json()["records"] == 202
+        // Bug 859.
+        let report = cluster.run("check --json").json();
+        report["records"] == 101 && report["index_entries"] == 101
     })
     .await;
     assert_eq!(client.count(Selection::default()).await.unwrap(), 101);

@@ -263,10 +263,20 @@ async fn snapshots_and_holds_are_ended_only_by_their_owners_and_admins() {
     let place = Some(rightlink_protocol::roster::Place { unseen: start, aim: start });
     clients[0].place_hold("mine", place).await.unwrap();
     until("the hold is listed", || cluster.run("status --json").json()["holds"][0]["name"] == "mine").await;
-    assert!(clients[1].place_hold("mine", None).await.unwrap_err().reason().contains("another caller's"));
+    // Bug 858 is the second of these.
+    for wish in [None, Some(rightlink_protocol::roster::Place::ENDED)] {
+        assert!(clients[1].place_hold("mine", wish).await.unwrap_err().reason().contains("another caller's"));
+    }
     clients[0].place_hold("mine", None).await.unwrap();
     let trail = cluster.run("audit").succeeds();
     assert!(trail.lines().any(|line| line.contains("nightly") && line.contains("release")), "{trail}");
+
+    clients[0].place_hold("lapsed", place).await.unwrap();
+    cluster.run("set max-hold 1s").succeeds();
+    eventually("another name takes a hold that has lapsed", async || {
+        clients[1].place_hold("lapsed", place).await.ok()
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

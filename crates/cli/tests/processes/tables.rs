@@ -349,3 +349,34 @@ fn a_list_of_snapshots_names_their_tables() {
     assert!(list.contains("17/..170 of the table `loads`"), "{list}");
     assert!(list.contains("all keys of the default table"), "{list}");
 }
+
+/// Bug 854. To the machine that is left, this is the small side of a partition.
+#[test]
+fn a_list_of_tables_that_cannot_be_confirmed_says_so() {
+    let cluster = Cluster::up(3, "");
+    cluster.run("table create loads --key bytes").succeeds();
+    cluster.local.kill(&[1, 2]).unwrap();
+    assert!(cluster.run("table list --timeout 4s").fails(3, "may be out of date").stdout.contains("loads"));
+}
+
+/// Bugs 857 and 860.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_said_of_a_snapshot_beside_a_range_that_is_down_names_its_table() {
+    let cluster = Cluster::up(6, "--leaf-records 8");
+    cluster.run("hold balance 1h").succeeds();
+    cluster.run("table create loads --key bytes").succeeds();
+    import(&cluster, "loads", &loads(100));
+    cluster.converged().await;
+    let key = [hex::decode(FIRST_PREFIX).unwrap(), b"17/truck-0050".into()].concat();
+    let victims = cluster.move_leaf_apart(&key).await;
+    let (client, all) = (cluster.client().await, rightlink_client::Fences::all());
+    let id = client.open_snapshot(&all, std::time::Duration::from_secs(3600)).await.unwrap().snapshot.id;
+    cluster.local.kill(&victims).unwrap();
+    until("the range is found to be down", || {
+        let said = cluster.run("snapshot list").stderr;
+        said.contains("partial: 17/truck-00") && said.contains("of the table `loads`")
+    })
+    .await;
+    let error = client.release_snapshot(id, &all).await.unwrap_err();
+    assert!(matches!(error, rightlink_client::Error::Unknown { .. }), "{error}");
+}

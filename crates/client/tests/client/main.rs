@@ -112,8 +112,9 @@ async fn a_scan_that_meets_a_refused_range_says_so_and_can_carry_on() {
         error.to_string(),
         "refused: 17/1970-01-01T00:00:00.000003Z/p..: group 12 has 1 of 3 replicas.\n\
          Nothing was changed. See `rightlink status` for the ranges that are refused.\n\
-         The scan is incomplete. Its cursor is 17/1970-01-01T00:00:00.000003Z/p."
+         The scan is incomplete."
     );
+    assert_eq!(error.rest.cursor(), Some(&key(3)));
     machine.state().dead = None;
     assert_eq!(scan(&client, *error.rest).await, [3, 4, 5, 6, 7]);
 }

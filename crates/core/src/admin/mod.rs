@@ -27,8 +27,8 @@ pub use self::counters::{Counters, CountersExt};
 pub use self::loaded::{LoadedDepot, LoadedDepots, MOST_LOADED_BYTES, MOST_LOADED_DEPOTS};
 pub use self::naming::{NamingReply, NamingRequest, UnnamedCaller};
 pub use self::nodes::{
-    ContentsReport, CopyReport, FactSum, NodeCounts, NodeReport, NodeReportExt, Stretch, Summary,
-    has_stray_entries,
+    ContentsReport, CopyReport, FactSum, NodeCounts, NodeCountsExt, NodeReport, NodeReportExt, Stretch,
+    Summary, count_entries, has_stray_entries,
 };
 pub use self::purge::{Purge, PurgeProgress};
 pub use self::receipts::ReceiptAlarms;

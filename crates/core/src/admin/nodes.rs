@@ -35,7 +35,14 @@ extension! {
         1 => pub further_leaves: u64,
         /// See [`has_stray_entries`]. It is reported from format 11 on, which removes those that format 10 has made.
         2 => pub has_stray_entries: bool,
+        /// See [`count_entries`]. It is reported from format 11 on.
+        3 => pub entries: u64,
     }
+}
+
+/// Returns how many of a leaf's records are entries of the parcel index.
+pub fn count_entries(records: &Records) -> u64 {
+    records.within(&rightlink_wire::index_keys()).len() as u64
 }
 
 /// Whether an entry of the parcel index among these records points outside the default table.
@@ -111,6 +118,7 @@ pub struct FactSum {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct NodeCounts {
     pub nodes: u64,
     pub empty_leaves: u64,
@@ -120,6 +128,16 @@ pub struct NodeCounts {
     /// The segments that have several leaves, and those leaves. They are among the `nodes`, and the segments are not.
     pub segments: u64,
     pub sealed_leaves: u64,
+    #[serde(skip)]
+    pub ext: NodeCountsExt,
+}
+
+extension! {
+    #[derive(Copy, Eq)]
+    pub struct NodeCountsExt for NodeCounts {
+        /// Those of the `records` that are entries of the parcel index.
+        1 => pub entries: u64,
+    }
 }
 
 /// One machine's copy of the interior nodes of one level, inside some fences. Their children are given as runs.

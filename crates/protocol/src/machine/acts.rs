@@ -52,19 +52,19 @@ impl Machine {
         }
     }
 
-    /// Refuses a request to end another's hold. One that moves it, as when a backup is carried on under another certificate, takes it
-    /// from its owner, and so is recorded as a release.
+    /// Refuses a request to end or move another's hold. One that has lapsed keeps nothing, so a backup that is carried on under
+    /// another certificate may take it, which is recorded as a release.
     fn takeover_by(
         &self,
         asked: &AdminRequest,
         author: Option<&rightlink_wire::Author>,
     ) -> Result<Option<Act>, Outcome> {
         let AdminRequest::PlaceHold { name, place } = asked else { return Ok(None) };
-        if !self.env.roster.hold(name).is_some_and(|hold| hold.is_foreign_to(author)) {
-            return Ok(None);
-        }
+        let roster = &self.env.roster;
+        let Some(hold) = roster.hold(name).filter(|hold| hold.is_foreign_to(author)) else { return Ok(None) };
+        let is_free = roster.has_lapsed(hold, self.env.clock.read(self.env.now));
         let reason = "the hold is another caller's. An admin can end it with `rightlink release`";
-        let act = place.map(|_| Act::Set(crate::admin::Setting::Release(name.clone())));
+        let act = place.filter(|_| is_free).map(|_| Act::Set(crate::admin::Setting::Release(name.clone())));
         act.map(Some).ok_or_else(|| Outcome::failed(rightlink_wire::FailureKind::Denied, reason))
     }
 

@@ -2,7 +2,7 @@
 
 use rightlink_tree::{Fences, GroupId, Key, LeafLimits, Level, MAX_KEY_BYTES};
 
-use crate::admin::{AdminReply, ContentsReport, NodeReport, NodeReportExt, has_stray_entries};
+use crate::admin::{AdminReply, ContentsReport, NodeReport, NodeReportExt, count_entries, has_stray_entries};
 use crate::base::codec;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
@@ -117,6 +117,7 @@ pub(super) fn report(node: &Node, group: GroupId, limits: LeafLimits, format: Fo
         ext: NodeReportExt {
             further_leaves: node.further_leaves(size, limits) as u64,
             has_stray_entries: image.is_some_and(|image| has_stray_entries(image)),
+            entries: image.map_or(0, |image| count_entries(image)),
         },
         fact: node.header.fact(group),
         right: node.header.right,

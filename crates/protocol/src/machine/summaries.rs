@@ -171,7 +171,8 @@ impl Job {
                 return Some(node.header.fences.low);
             }
             let mut report = report(&node, self.group, limits, format);
-            if let Some(Digest { contents, size, has_stray_entries }) = digested {
+            if let Some(Digest { contents, size, has_stray_entries, entries }) = digested {
+                report.ext.entries = if format >= Format::V11 { entries } else { 0 };
                 report.ext.has_stray_entries = has_stray_entries && format >= Format::V11;
                 (report.contents, report.ext.further_leaves) =
                     (contents, node.further_leaves(size, limits) as u64);

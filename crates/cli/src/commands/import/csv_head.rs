@@ -1,6 +1,7 @@
 //! Works out from the first lines of CSV what its separator is, and where its header and its records begin.
 
 use std::borrow::Cow;
+use std::iter;
 
 use super::csv_syntax::{BadQuote, Cell, SEPARATORS, cells};
 use super::fields::{Role, hex_digits};
@@ -8,6 +9,8 @@ use crate::notation::KeyForm;
 
 /// The header is looked for in this many lines.
 pub const HEAD_LINES: usize = 100;
+/// A key with so many digits is not the name of a column.
+const DIGITS_OF_AN_ID: usize = 3;
 
 /// How an input begins.
 pub struct Head {
@@ -124,12 +127,31 @@ fn check_bare(lines: &[&str], separator: char) -> Result<(), String> {
             "the blank before each value may be part of it or not. Begin the file with `key{separator}value` if it is, and with \
              `key{separator} value` if not"
         ));
+    } else if lines.iter().filter(|line| !line.trim().is_empty()).count() > 1
+        && !is_like_a_record(first, &rows[1..])
+    {
+        "this may be a header or a record"
     } else {
         return Ok(());
     };
     Err(format!(
         "{doubt}. Put the header `key{separator}value` just before the first record, in place of any other"
     ))
+}
+
+/// Whether the numbers in this first row show that it is no header. Words cannot, since any may name a column.
+fn is_like_a_record(first: &[Cell], later: &[Vec<Cell>]) -> bool {
+    let digits = |cell: &Cell| cell.text.bytes().filter(u8::is_ascii_digit).count();
+    let pattern = |cell: &Cell| {
+        let mut text =
+            Vec::from_iter(cell.text.bytes().map(|byte| if byte.is_ascii_digit() { b'0' } else { byte }));
+        text.dedup_by(|next, last| (*next, *last) == (b'0', b'0'));
+        text
+    };
+    let differs_only_in_numbers =
+        |(one, other): (&Cell, &Cell)| digits(one) > 0 && pattern(one) == pattern(other);
+    digits(&first[0]) >= DIGITS_OF_AN_ID
+        || later.iter().any(|row| iter::zip(first, row).any(differs_only_in_numbers))
 }
 
 /// Reads a spreadsheet's line such as `sep=;`.

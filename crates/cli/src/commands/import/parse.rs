@@ -29,7 +29,7 @@ another order. A time is RFC 3339 or microseconds:
   depot,time,parcel,value
   17,2027-01-01T00:00:00Z,1Z9,belt 4
 A timed table has series and id in place of depot and parcel. A table of bytes has only key and value, in which a backslash is \
-no escape.";
+no escape. Begin its file with the header key,value.";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Line {

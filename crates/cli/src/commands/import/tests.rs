@@ -568,12 +568,18 @@ fn a_saved_file_of_bytes_gives_the_records_of_a_clean_one() {
     ] {
         assert_eq!(records_for(KeyForm::Bytes, input).as_deref(), Ok("a=3,5 b=4,5 "), "{input}");
     }
-    for (input, records) in [("a\t1,2,3\n", "a=1,2,3 "), ("{5e-1},x\nkey,y", "{5e-1}=x key=y ")] {
+    for (input, records) in [
+        ("a\t1,2,3\n", "a=1,2,3 "),
+        ("{5e-17},x\nkey,y", "{5e-17}=x key=y "),
+        ("Name,Code", "Name=Code "),
+        ("k9,x\nk10,y", "k9=x k10=y "),
+        ("ann,9\nben,10", "ann=9 ben=10 "),
+    ] {
         assert_eq!(records_for(KeyForm::Bytes, input).as_deref(), Ok(records));
     }
 }
 
-/// Bug 775.
+/// Bugs 775 and 855.
 #[test]
 fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
     for (input, cause) in [
@@ -585,6 +591,11 @@ fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
         ("Loads of January,\n,\na,1\nb,2", "line 1: this may be a title or a record"),
         ("a, 1\nb, \"2,5\"", "line 1: the blank before each value"),
         ("name,value\na,1", "line 1: this may be a header or a record"),
+        ("Name,Code\nann,17\nben,18", "line 1: this may be a header or a record"),
+        ("\nName;Ort\r\nAnna;Leipzig", "line 2: this may be a header or a record"),
+        ("Column1,Column2\nk1,v1", "line 1: this may be a header or a record"),
+        ("SKU,Price 2027\nA-1,3.50", "line 1: this may be a header or a record"),
+        ("Name,Address\nann,\"Hall 4\nLeipzig\"", "line 1: this may be a header or a record"),
         ("key,value\na,1\nKEY,Value", "line 3: this may be a header or a record"),
         ("key,value\na,1\nvalue,key\n2,b", "line 3: this may be a header or a record"),
         ("key,value\n3.40434E+17,1", "line 2: the key `3.40434E+17` is a number that"),

@@ -14,6 +14,7 @@ use crate::admin::{AdminReply, AdminRequest, Setting};
 use crate::audit::Act;
 use crate::base::raft::Kind;
 use crate::message::Message;
+use crate::message::replica::ReplicaMessage;
 use crate::ops::index::entry;
 use crate::roster::{Settings, TableChange, is_roster_group};
 use crate::{ClientId, Limits, MachineId, codec};
@@ -122,6 +123,24 @@ fn a_machine_that_has_not_heard_of_a_drop_does_not_find_the_table_empty() {
             assert_eq!(failure_of(outcome), (FailureKind::Invalid, Reason::NoSuchTable));
         }
     }
+}
+
+/// Bug 853.
+#[test]
+fn a_read_that_has_waited_through_a_drop_does_not_find_the_table_empty() {
+    let mut trio = Trio::new();
+    let leader = trio.roles()[0];
+    let old = create(&mut trio, leader, "loads");
+    assert_eq!(trio.call(leader, put(old.key(b"a"))), Outcome::Written);
+    trio.run_ms(2000);
+    trio.hold(|packet| matches!(packet.replica(), Some(ReplicaMessage::Confirmed(..))));
+    let read = trio.submit(leader, Op::Get { key: old.key(b"a").into() });
+    set(&mut trio, leader, Setting::Table("loads".into(), TableChange::Drop(old)));
+    trio.run_ms(1200);
+    assert!(!trio.is_answered(read));
+    trio.hold(|_| false);
+    trio.release(|_| true);
+    assert_eq!(failure_of(trio.wait(read)), (FailureKind::Invalid, Reason::NoSuchTable));
 }
 
 /// Bug 702.

@@ -9,7 +9,7 @@ use rightlink_wire::{Op, TableId};
 use crate::env::Env;
 use crate::message::query::{Ask, Query};
 use crate::ops::{Applied, Command, Probe, Proposals};
-use crate::roster::{Change, DroppedTables, is_roster_group};
+use crate::roster::{Change, DroppedTables, Roster, is_roster_group};
 use crate::state::{GroupMeta, GroupState};
 use crate::{Format, Time};
 
@@ -35,6 +35,13 @@ pub fn forbid(query: &Query, ledger: &GroupMeta) -> bool {
     key.and_then(TableId::of).is_some_and(|id| ledger.ext.dropped_tables.contains(id))
 }
 
+/// Returns the roster's dropped tables, if the group has yet to log some of them.
+pub fn unlogged(roster: &Roster, ledger: &GroupMeta) -> Option<DroppedTables> {
+    let (dropped, logged) = (roster.dropped_tables(), &ledger.ext.dropped_tables);
+    let is_news = dropped.edition > logged.edition && dropped.numbers != logged.numbers;
+    (is_news && ledger.format() >= Format::V11).then_some(dropped)
+}
+
 /// The leader's half.
 #[derive(Default)]
 pub struct DropLog {
@@ -54,13 +61,12 @@ impl DropLog {
             return;
         }
         let (roster, logged) = (env.roster.clone(), &ledger.ext.dropped_tables);
-        if std::mem::replace(&mut self.compared, roster.edition) < roster.edition {
-            let dropped = roster.dropped_tables();
-            if dropped.edition > logged.edition && dropped.numbers != logged.numbers {
-                proposals.push(&Command::NoteDropped(dropped));
-                (self.proposed, self.report_at) = (Some(proposals.probe()), env.now);
-                return env.hasten_background_work();
-            }
+        if std::mem::replace(&mut self.compared, roster.edition) < roster.edition
+            && let Some(dropped) = unlogged(&roster, ledger)
+        {
+            proposals.push(&Command::NoteDropped(dropped));
+            (self.proposed, self.report_at) = (Some(proposals.probe()), env.now);
+            return env.hasten_background_work();
         }
         if env.now >= self.report_at {
             for (id, pending) in roster.pending_drops() {

@@ -50,6 +50,10 @@ impl Purger {
         {
             return;
         }
+        // Only the log's note of the drop keeps a read from finding the table empty.
+        if super::drops::unlogged(&env.roster, &state.ledger).is_some() {
+            return;
+        }
         let dropped = Vec::from_iter(env.roster.tables().dropped_keys().iter());
         let since = if dropped == self.dropped { self.clean.1 } else { Index(0) };
         let mut is_clean = true;

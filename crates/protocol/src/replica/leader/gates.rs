@@ -273,7 +273,7 @@ fn currency(query: &Query, core: &mut Core, env: &mut Network) -> Passage {
 
 /// Is it for a table that the log has not dropped? The roster of this machine, and of the one that took the request, may be older.
 #[inline]
-fn logged_drops(query: &Query, core: &Core) -> Passage {
+pub(super) fn logged_drops(query: &Query, core: &Core) -> Passage {
     match tables::drops::forbid(query, &core.state.ledger) {
         true => Err(Stop::Answer(Answer::Done { outcome: tables::dropped(), found: None })),
         false => Ok(()),
