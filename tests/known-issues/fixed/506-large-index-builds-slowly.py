@@ -7,7 +7,6 @@ Each read of a disk takes 3 ms. On a starved computer the first build is slow to
 
 import math
 import subprocess
-import time
 
 from memory import MeasuredSite
 from stopwatch import Stopwatch
@@ -21,21 +20,20 @@ class SlowSite(MeasuredSite):
         super().start(disk, join, READ_MS="3")
 
 
-def seconds_to_build(cache_mb: int, patience: float) -> tuple[float, float]:
-    """Returns how long it took, with the waits for a core and without."""
+def seconds_to_build(cache_mb: int, patience: float) -> float:
+    """Returns how long it took, without the waits for a core."""
     with SlowSite(cache_mb, library="slow-reads.c") as site:
         site.found()
         site.cli(*PRELOAD, check=True)
-        began, stopwatch = time.monotonic(), Stopwatch()
+        stopwatch = Stopwatch()
         try:
             site.cli("set", "parcel-index", "on", "--timeout", "60s", check=True, timeout=patience)
         except subprocess.TimeoutExpired:
-            return math.inf, math.inf
-        return time.monotonic() - began, stopwatch.seconds()
+            return math.inf
+        return stopwatch.seconds()
 
 
-if (cached := seconds_to_build(256, patience=20)[0]) == math.inf:
+if (cached := seconds_to_build(256, patience=20)) == math.inf:
     judge(False, "this computer is too slow even with the large cache")
-# The computer may have grown more crowded meanwhile.
-cold = seconds_to_build(1, patience=300)[1]
+cold = seconds_to_build(1, patience=300)
 judge(cold > 3 * cached, f"the build took {cached:.1f} s with the large cache, and {cold:.1f} s with the small one")

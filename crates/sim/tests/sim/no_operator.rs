@@ -292,7 +292,8 @@ fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<Machi
 
 /// Runs a story in which a machine is drained, and cuts the power as it leaves. The others must then serve by themselves.
 fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) -> Result {
-    for (seed, format) in (0..4).flat_map(|seed| [(seed, Format::NEWEST), (seed, Format::OLDEST_SERVED)]) {
+    let formats = [Format::NEWEST, Format::V10, Format::OLDEST_SERVED];
+    for (seed, format) in (0..4).flat_map(|seed| formats.map(|format| (seed, format))) {
         let (mut world, mut rng) =
             (World::new(Setup { seed, format, machines: 3, ..Setup::default() }), Rng::with_seed(seed));
         world.await_groups()?;
