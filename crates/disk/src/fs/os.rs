@@ -10,6 +10,10 @@ use super::{Capacity, File, FileId, FileSystem, Lock, SECTOR_BYTES, aligned};
 const FILE_MODE: u32 = 0o600;
 const DIR_MODE: u32 = 0o700;
 
+fn id_and_len(about: fs::Metadata) -> (FileId, u64) {
+    (FileId(about.dev(), about.ino()), about.len())
+}
+
 /// Passes each call to the operating system.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFs;
@@ -29,9 +33,9 @@ impl FileSystem for OsFs {
     }
 
     fn look_up(&self, path: &Path) -> io::Result<Option<(FileId, u64)>> {
-        match fs::metadata(path) {
+        match system::identify(path) {
             Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
-            result => result.map(|about| Some((FileId(about.dev(), about.ino()), about.len()))),
+            result => result.map(Some),
         }
     }
 
@@ -147,7 +151,7 @@ impl File for OsFile {
     }
 
     fn id(&self) -> io::Result<FileId> {
-        self.cached.metadata().map(|about| FileId(about.dev(), about.ino()))
+        system::identify_open(&self.cached).map(|(id, _)| id)
     }
 
     fn is_nameless(&self) -> io::Result<bool> {
@@ -181,13 +185,31 @@ mod system {
     use std::fs::File;
     use std::io::{self, ErrorKind};
     use std::num::NonZeroU64;
+    use std::os::fd::AsFd;
     use std::os::unix::fs::OpenOptionsExt;
     use std::path::Path;
 
     use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
     use rustix::io::ReadWriteFlags;
 
-    use crate::fs::SECTOR_BYTES;
+    use super::id_and_len;
+    use crate::fs::{FileId, SECTOR_BYTES};
+
+    /// Returns the id and the length of a file. Each commit asks for those, and must not ask for its times too. Linux would then
+    /// give the next write a time of its own, and a file system without a journal would write the inode at each sync.
+    pub fn identify(path: &Path) -> io::Result<(FileId, u64)> {
+        without_times(rustix::fs::CWD, path, AtFlags::empty()).or_else(|_| path.metadata().map(id_and_len))
+    }
+
+    pub fn identify_open(file: &File) -> io::Result<(FileId, u64)> {
+        without_times(file, Path::new(""), AtFlags::EMPTY_PATH).or_else(|_| file.metadata().map(id_and_len))
+    }
+
+    fn without_times(dir: impl AsFd, path: &Path, flags: AtFlags) -> io::Result<(FileId, u64)> {
+        let about = rustix::fs::statx(dir, path, flags, StatxFlags::INO | StatxFlags::SIZE)?;
+        let device = rustix::fs::makedev(about.stx_dev_major, about.stx_dev_minor);
+        Ok((FileId(device, about.stx_ino), about.stx_size))
+    }
 
     /// Returns `None` unless the file system says that it can do direct I/O in units of a sector.
     pub fn open_direct(path: &Path) -> io::Result<Option<File>> {
@@ -237,6 +259,17 @@ mod system {
     use std::fs::File;
     use std::io;
     use std::path::Path;
+
+    use super::id_and_len;
+    use crate::fs::FileId;
+
+    pub fn identify(path: &Path) -> io::Result<(FileId, u64)> {
+        path.metadata().map(id_and_len)
+    }
+
+    pub fn identify_open(file: &File) -> io::Result<(FileId, u64)> {
+        file.metadata().map(id_and_len)
+    }
 
     pub fn open_direct(_: &Path) -> io::Result<Option<File>> {
         Ok(None)
