@@ -17,6 +17,9 @@ const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const LEAVES_A_STEP: usize = 64;
 /// The time between two passes over one replica.
 const REST: Duration = Duration::from_secs(1);
+/// A replica whose size has changed by less than one part in so many rests longer, by so many times what its last pass took.
+const STEADY_WITHIN: usize = 32;
+const STEADY_REST_FACTOR: u32 = 32;
 
 #[derive(Default)]
 pub struct Scales {
@@ -28,12 +31,15 @@ pub struct Scales {
 struct Weighing {
     /// What the last whole pass found.
     compression: Option<f64>,
+    /// The size of the records when that pass ended, and until when it stands unless they change.
+    weighed: (usize, Time),
     pass: Pass,
 }
 
 #[derive(Default)]
 struct Pass {
     begins_at: Time,
+    steps: u32,
     next: Key,
     record_bytes: u64,
     page_bytes: u64,
@@ -66,8 +72,10 @@ impl Scales {
 
 impl Weighing {
     fn step(&mut self, nodes: &Nodes, page_bytes: impl Fn(PageId) -> Option<u64>, now: Time) {
-        let pass = &mut self.pass;
-        if now < pass.begins_at {
+        let (pass, bytes, (weighed_bytes, stands_until)) =
+            (&mut self.pass, nodes.total().bytes, self.weighed);
+        let is_steady = now < stands_until && bytes.abs_diff(weighed_bytes) < bytes / STEADY_WITHIN;
+        if now < pass.begins_at || (pass.steps == 0 && is_steady) {
             return;
         }
         let onward = nodes.iter_from(&(Level::LEAF, pass.next.clone()));
@@ -77,11 +85,12 @@ impl Weighing {
             pass.page_bytes += leaf.disk_bytes(&page_bytes);
         }
         match leaves.next() {
-            Some((node, _)) => pass.next = node.fences().low.clone(),
+            Some((node, _)) => (pass.next, pass.steps) = (node.fences().low.clone(), pass.steps + 1),
             None => {
                 // The pages of deleted records would make every later record seem huge.
                 let found = (pass.page_bytes as f64 / pass.record_bytes.max(1) as f64).min(1.0);
                 self.compression = (pass.record_bytes > 0).then_some(found);
+                self.weighed = (bytes, now + STEADY_REST_FACTOR * pass.steps * STEP_INTERVAL);
                 *pass = Pass { begins_at: now + REST, ..Pass::default() };
             }
         }
