@@ -44,6 +44,10 @@ impl Outbox {
         }
     }
 
+    pub fn has(&self, to: MachineId) -> bool {
+        self.queues.contains_key(&to)
+    }
+
     /// Removes and returns the messages for `to`, due or not.
     pub fn take(&mut self, to: MachineId) -> Vec<Message> {
         self.queues.remove(&to).map_or_else(Vec::new, |queue| queue.messages)

@@ -342,6 +342,10 @@ impl Peers {
         self.by_id.get(&follower).map_or(Time::ZERO, |peer| peer.lost_race_at)
     }
 
+    pub fn has_queued(&self, to: MachineId) -> bool {
+        self.outbox.has(to)
+    }
+
     pub fn take_queued(&mut self, to: MachineId) -> Vec<Message> {
         self.outbox.take(to)
     }

@@ -13,6 +13,7 @@ use crate::base::overload::value_budget::HeldBytes;
 use crate::cluster::health::Health;
 use crate::cluster::leader_cache::{LeaderCache, Target};
 use crate::cluster::liveness_reports::LivenessReports;
+use crate::cluster::load::cadence::Cadence;
 use crate::cluster::load::offload::Offload;
 use crate::cluster::load::phases::Phases;
 use crate::cluster::load::session_memory::SessionMemory;
@@ -44,8 +45,12 @@ pub struct Network {
     pub replies: Vec<(ClientId, Response)>,
     pub errands: Vec<InternalQuery>,
     pub petitions: LivenessReports,
+    /// Something has happened since the last poll that may concern [any part](crate::machine::focus) of the machine.
+    pub has_news: bool,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub heartbeat_now: bool,
+    /// The pages that were last asked for are of no use until a read round has ended.
+    pub pages_await_round: bool,
     /// Some part, or some mate, needs the next tick at its usual time, even if the machine is otherwise quiescent.
     pub wants_tick: bool,
     /// The earliest time at which some part wants to be polled.
@@ -57,6 +62,7 @@ pub struct Load {
     pub loads: Loads,
     pub allowance: Allowance,
     pub budget: Budget,
+    pub cadence: Cadence,
     pub gauge: LoadMeter,
     pub offload: Offload,
     pub phases: Phases,
@@ -81,6 +87,13 @@ impl Network {
     /// leap ahead by the length of a pause, and then back.
     #[inline]
     pub fn set_time(&mut self, now: Time) {
+        self.has_news = true;
+        self.set_time_quietly(now);
+    }
+
+    /// Does the same for a caller that itself decides whether there is news.
+    #[inline]
+    pub fn set_time_quietly(&mut self, now: Time) {
         self.cx.now = now;
         self.peers.lateness.observe(now);
     }

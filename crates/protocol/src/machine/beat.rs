@@ -31,11 +31,13 @@ pub struct Ticker {
     roused_at: Time,
     /// A leaky bucket of the work that has come: the time at which it will be empty.
     worked_off_at: Time,
+    /// The last tick came at the slowest beat, and the one before it was not off the beat.
+    is_off_beat: bool,
 }
 
 impl Ticker {
     pub fn new(now: Time) -> Ticker {
-        Ticker { ticked_at: None, stirred_at: now, roused_at: now, worked_off_at: now }
+        Ticker { ticked_at: None, stirred_at: now, roused_at: now, worked_off_at: now, is_off_beat: false }
     }
 
     /// Something has arrived that is not routine.
@@ -82,10 +84,16 @@ impl Ticker {
         self.ticked_at.is_none_or(|last| now - last >= QUIESCENT_SLOWDOWN * IDLE_TICK / 2)
     }
 
+    /// Whether there is a tick `now` that is one of every two at the slowest beat. Followers need not hear one another at those.
+    pub fn is_off_beat(&self, now: Time) -> bool {
+        self.is_off_beat && self.ticked_at == Some(now)
+    }
+
     /// Returns whether a tick is due, and if so counts it as done.
     pub fn take_tick(&mut self, now: Time, is_wanted: bool) -> bool {
         let is_due = now >= self.due_at(is_wanted);
         if is_due {
+            self.is_off_beat = !self.is_off_beat && self.due_at(is_wanted) > self.due_at(true);
             self.ticked_at = Some(now);
         }
         is_due

@@ -35,7 +35,11 @@ impl Machine {
     }
 
     pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
-        self.env.set_time(now);
+        self.env.set_time_quietly(now);
+        self.env.has_news = self.env.has_news
+            || self.env.peers.start_of(envelope.from) != Some(envelope.from_start)
+            || !self.env.roster.knows_run(envelope.lineage_head)
+            || !self.focus.covers(&envelope.messages);
         if self.stands_aside() || self.is_leaving() {
             return self.answer_while_aside(&envelope);
         }
@@ -321,8 +325,9 @@ impl Machine {
     /// `is_unacknowledged` says whether TCP has had to send a peer something again, and in vain. Call it before each poll.
     #[inline]
     pub fn look_for_lost_hosts(&mut self, now: Time, is_unacknowledged: impl Fn(MachineId) -> bool) {
-        self.env.set_time(now);
+        self.env.set_time_quietly(now);
         for peer in self.env.net.peers.withdraw_slack(now, is_unacknowledged) {
+            self.env.has_news = true;
             self.replicas.handle_link_closed(peer, &mut self.env);
         }
     }

@@ -7,6 +7,7 @@
 mod acts;
 pub(crate) mod beat;
 mod deadlines;
+mod focus;
 mod identity;
 mod inspection;
 mod messages;
@@ -38,6 +39,7 @@ use rightlink_wire::{Address, Response, Seen};
 
 use self::beat::Ticker;
 use self::deadlines::ClockInquiries;
+use self::focus::Focus;
 use self::identity::leaving::Leaving;
 pub use self::identity::rivals::RIVAL_HISTORIES;
 use self::identity::rivals::Rivals;
@@ -150,6 +152,7 @@ pub struct Machine {
     /// The edition of the roster that a recovery last had written to the log, and the batch that holds it.
     logged_roster: Option<(u64, LogSeq)>,
     beat: Ticker,
+    focus: Focus,
     /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
     guards_set_aside: bool,
     file_trouble: FileTrouble,
@@ -206,6 +209,7 @@ impl Machine {
                 loads: Default::default(),
                 allowance: Default::default(),
                 budget: Default::default(),
+                cadence: Default::default(),
                 gauge: Default::default(),
                 offload: Default::default(),
                 phases: Default::default(),
@@ -218,6 +222,8 @@ impl Machine {
             replies: Vec::new(),
             errands: Vec::new(),
             petitions: LivenessReports::default(),
+            has_news: true,
+            pages_await_round: false,
             heartbeat_now: true,
             wants_tick: true,
             wake: now,
@@ -282,6 +288,7 @@ impl Machine {
             to_self: Vec::new(),
             logged_roster: None,
             beat: Ticker::new(now),
+            focus: Focus::default(),
             guards_set_aside,
             file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
             env,
@@ -433,6 +440,7 @@ impl Machine {
 
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
     pub fn handle_memory(&mut self, bytes: usize) {
+        self.env.has_news = true;
         self.env.storage.cache.handle_memory(bytes);
     }
 
@@ -485,25 +493,15 @@ impl Machine {
 
     /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        self.env.set_time(now);
+        self.env.set_time_quietly(now);
         self.env.net.cx.polls += 1;
-        self.reported_bytes.clear();
-        if self.beat.take_tick(now, self.env.wants_tick) {
-            self.tick();
-        }
-        self.poll_audit();
-        self.run_rounds();
-        self.summaries.poll(&self.replicas, &mut self.env, |request| effects.push(Effect::Disk(request)));
-        if std::mem::take(&mut self.env.heartbeat_now) {
-            self.replicas.pulse(&mut self.env);
-        }
-        let awaits_checkpoint = self.purges.await_checkpoint(self.env.counters.checkpoints);
-        self.replicas
-            .persist(awaits_checkpoint, &mut self.env, |request| effects.push(Effect::Disk(request)));
-        effects.extend(self.purges.take_wipe(&self.env).map(Effect::Disk));
-        if self.guards_set_aside && self.replicas.are_held_elsewhere(&self.env) {
-            self.guards_set_aside = false;
-            effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
+        if self.poll_reads() {
+            self.env
+                .storage
+                .pages
+                .poll(self.env.limits.stage_bytes, |request| effects.push(Effect::Disk(request)));
+        } else {
+            self.poll_everything(effects);
         }
         self.post_envelopes(effects);
         for (client, response) in &mut self.env.net.replies {
@@ -515,6 +513,43 @@ impl Machine {
         let wake = self.env.wake.min(self.env.peers.next_due());
         self.env.peers.lateness.expect(wake.max(now));
         wake
+    }
+
+    /// Returns the time before which a request would only wait for the next round, so that the driver need not wake for it.
+    pub fn takes_requests_at(&self) -> Time {
+        self.env.load.cadence.next_round_at()
+    }
+
+    /// Whether pages that have been read may wait until something else wakes the machine, which a follower's answer soon will.
+    pub fn may_defer_pages(&self) -> bool {
+        self.env.pages_await_round
+    }
+
+    fn poll_everything(&mut self, effects: &mut Vec<Effect>) {
+        self.env.has_news = false;
+        self.reported_bytes.clear();
+        if self.beat.take_tick(self.env.now, self.env.wants_tick) {
+            self.tick();
+        }
+        self.poll_audit();
+        self.run_rounds();
+        self.summaries.poll(&self.replicas, &mut self.env, |request| effects.push(Effect::Disk(request)));
+        if std::mem::take(&mut self.env.heartbeat_now) {
+            // Older releases would take the longer silence for slowness.
+            let spares_followers = self.beat.is_off_beat(self.env.now)
+                && self.env.peers.lateness.is_quiescent()
+                && self.env.format() >= crate::Format::V11;
+            self.replicas.pulse(spares_followers, &mut self.env);
+        }
+        let awaits_checkpoint = self.purges.await_checkpoint(self.env.counters.checkpoints);
+        self.replicas
+            .persist(awaits_checkpoint, &mut self.env, |request| effects.push(Effect::Disk(request)));
+        effects.extend(self.purges.take_wipe(&self.env).map(Effect::Disk));
+        if self.guards_set_aside && self.replicas.are_held_elsewhere(&self.env) {
+            self.guards_set_aside = false;
+            effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
+        }
+        self.focus.reset(self.env.wake);
     }
 
     /// Has a busy machine poll for all that need not wait for its long work, and returns whether it did. The caller must then
@@ -555,6 +590,7 @@ impl Machine {
     fn tick(&mut self) {
         let env = &mut self.env;
         env.heartbeat_now = true;
+        env.pages_await_round = false;
         env.peers.lateness.tick();
         let is_quiescent = self.beat.has_rested(env.now)
             && env.health.is_at_rest(env.now)
@@ -654,6 +690,7 @@ impl Machine {
     }
 
     fn search_presenting(&mut self, owner: Owner, ask: Ask, seen: Seen, deadline: Deadline) {
+        self.env.has_news = true;
         self.with_searches(|searches, guide| searches.begin(owner, ask, seen, deadline, guide));
     }
 

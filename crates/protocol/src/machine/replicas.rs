@@ -287,12 +287,19 @@ impl Replicas {
         }
     }
 
-    pub fn pulse(&self, env: &mut Env) {
+    /// If it `spares_followers`, it leaves out the mates that neither lead nor follow this machine in any group.
+    pub fn pulse(&self, spares_followers: bool, env: &mut Env) {
         let mut pulses: BTreeMap<MachineId, Vec<ReplicaHeartbeat>> = BTreeMap::new();
         for replica in self.active() {
             for mate in replica.mates(env) {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
             }
+        }
+        if spares_followers {
+            let leader_of = |group| self.get(group).and_then(|replica| replica.core().consensus.leader());
+            pulses.retain(|&mate, standings| {
+                standings.iter().any(|standing| standing.leads || leader_of(standing.group) == Some(mate))
+            });
         }
         for (mate, standings) in pulses {
             let mut vitals = env.net.health.vitals_for(mate, env.clock.latest_time(env.now));
@@ -459,6 +466,7 @@ impl Replicas {
         );
         env.load.gauge.burden.bytes *= env.roster.scale_of(env.me) as f32;
         env.load.gauge.burden.rate = env.load.loads.rate_of(env.me);
+        env.net.load.cadence.tick(env.net.load.gauge.burden.rate);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));
     }
 

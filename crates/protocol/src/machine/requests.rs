@@ -30,8 +30,11 @@ impl Machine {
 
     /// A request is several cache lines long, so these functions take its parts out where it lies.
     fn handle_in_place(&mut self, now: Time, client: ClientId, request: &mut Request) {
-        self.env.set_time(now);
-        match self.restate_deadline(request) {
+        self.env.set_time_quietly(now);
+        let restated = self.restate_deadline(request);
+        let is_plain_read = matches!(request.op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));
+        self.env.has_news |= !is_plain_read || restated.is_err();
+        match restated {
             Ok(()) => self.handle_restated(client, request),
             Err(issuer) => self.await_issuer(issuer, client, request.take()),
         }
@@ -148,8 +151,10 @@ impl Machine {
             Box::write(place, question)
         };
         if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
+            self.focus.include(replica.core().state.group());
             replica.handle_shared_read(query(op, true), &mut self.env);
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, op) {
+            self.focus.include(replica.core().state.group());
             replica.handle_query(query(op, knows_route), &mut self.env);
         } else {
             let owner = Owner::Client { client, id, caller, has_route: group.is_some(), wants_neighbours };

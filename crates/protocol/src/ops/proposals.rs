@@ -138,6 +138,10 @@ impl Proposals {
         Offset(self.applied_until.0 + self.bytes as u64)
     }
 
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
     pub fn is_backlog(&self) -> bool {
         self.bytes > self.queue_bytes
     }

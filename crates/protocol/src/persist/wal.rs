@@ -189,6 +189,10 @@ impl Log {
         self.sealed.next()
     }
 
+    pub fn has_open_batch(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     /// Closes the open batch, if it holds anything.
     pub fn seal(
         &mut self,

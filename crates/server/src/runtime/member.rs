@@ -105,8 +105,11 @@ impl Member {
         let options =
             rightlink_disk::Options { constant_files, commit_turns: node.commit_turns.clone(), ..marks };
         let to_driver = driver.clone();
-        let (disk, recovered) = Disk::open(data_folder, options, move |event| {
-            to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
+        let (disk, recovered) = Disk::open(data_folder, options, move |event| match event {
+            Ok(page @ (DiskEvent::Read(..) | DiskEvent::Parts(..) | DiskEvent::Excerpts(..))) => {
+                to_driver.post_gently(Notice::Disk(page))
+            }
+            _ => to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk)),
         })?;
         if recovered.damaged {
             tracing::warn!(
@@ -347,6 +350,7 @@ impl Member {
         self.machine.weigh_replicas(|page| self.disk.page_bytes(page));
         let due = self.machine.poll(self.time(now), &mut self.effects);
         self.is_behind = due <= self.time(now);
+        clients.gather_until(self.epoch + (self.machine.takes_requests_at() - Time::ZERO));
         let peers_due = self.carry_out_effects(now, clients)?;
         self.seeds.iter_mut().for_each(|seeds| seeds.poll(now, &self.machine));
         self.chronicle.look(now, &self.machine);
@@ -462,6 +466,10 @@ impl Member {
     /// Returns the roster of the cluster that a fork has told the machine to enter.
     pub fn next_roster(&self) -> Option<&Roster> {
         self.machine.next_roster()
+    }
+
+    pub fn may_defer_pages(&self) -> bool {
+        self.machine.may_defer_pages()
     }
 
     pub fn is_removed(&self) -> bool {

@@ -41,6 +41,8 @@ pub struct Pacer {
     threads: usize,
     interval: Duration,
     interval_began: Instant,
+    /// The present interval ends no sooner.
+    least_end: Instant,
     window_began: Instant,
     requests: usize,
 }
@@ -48,7 +50,14 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(threads: usize) -> Pacer {
         let now = Instant::now();
-        Pacer { threads, interval: Duration::ZERO, interval_began: now, window_began: now, requests: 0 }
+        Pacer {
+            threads,
+            interval: Duration::ZERO,
+            interval_began: now,
+            least_end: now,
+            window_began: now,
+            requests: 0,
+        }
     }
 
     /// Records that the thread began at `now` to read its `connections`, and found so many `requests`.
@@ -65,9 +74,14 @@ impl Pacer {
         }
     }
 
+    /// Has the present interval last until `end`, because the machine would do nothing about a request before then.
+    pub fn extend_to(&mut self, end: Instant) {
+        self.least_end = end;
+    }
+
     /// Returns what is left of the interval, if that is enough to sleep for.
     pub fn remaining(&self, now: Instant) -> Option<Duration> {
-        Some((self.interval_began + self.interval).saturating_duration_since(now))
+        Some((self.interval_began + self.interval).max(self.least_end).saturating_duration_since(now))
             .filter(|&remaining| remaining >= SHORTEST_SLEEP)
     }
 }

@@ -234,11 +234,10 @@ fn a_copy_ends_although_it_has_seen_more_than_the_new_leader_knows_to_be_committ
     let (leader, helper, receiver) = (copying.leader, copying.helper, copying.receiver);
     let applied = |copying: &Copying, machine| copying.replica(machine).expect("it is up").applied;
     let client = copying.world.add_client(ClientKind::Smart(vec![leader]));
-    while applied(&copying, leader) <= applied(&copying, helper) {
-        let put = copying.put(0);
-        copying.world.submit(client, put, SECOND);
-        copying.world.run_for(SECOND / 10_000)?;
-    }
+    // A second write would tell the helper that the first is committed.
+    let put = copying.put(0);
+    copying.world.submit(client, put, SECOND);
+    copying.run_until(|copying| applied(copying, leader) > applied(copying, helper))?;
     copying.world.inject(Fault::Cut(vec![Party::Machine(leader)], vec![Party::Machine(helper)]))?;
     copying.world.run_for(SECOND / 100)?;
     assert!(applied(&copying, leader) > applied(&copying, helper));

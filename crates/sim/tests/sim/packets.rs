@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rightlink_sim::Violation;
+use rightlink_sim::load::Load;
 use rightlink_sim::world::{ClientKind, Setup, World};
 use rightlink_wire::Op;
 
@@ -21,8 +22,7 @@ fn envelopes_per_read(latency: Duration) -> Result<f64, Violation> {
             world.submit(client, Op::Get { key: "key".into() }, Duration::from_secs(5));
             world.run_for(GAP)?;
         }
-        let machines = world.machines().into_iter().filter_map(|id| world.machine(id));
-        *sent = machines.map(|machine| machine.status().counters.envelopes_sent).sum();
+        *sent = envelopes(&world);
     }
     assert!(world.take_all_ended().iter().all(|ended| ended.result.is_ok()));
     Ok((sent[1] - sent[0]) as f64 / f64::from(READS))
@@ -55,5 +55,26 @@ fn requests_on_a_slow_network_do_not_wait_for_earlier_ones_to_be_answered() -> R
     let mean = ended.iter().map(|ended| ended.took).sum::<Duration>() / ended.len() as u32;
     // With only four rounds in flight, it is over a millisecond more than the two round trips.
     assert!(mean < 4 * latency + Duration::from_micros(600), "{mean:?}");
+    Ok(())
+}
+
+fn envelopes(world: &World) -> u64 {
+    let machines = world.machines().into_iter().filter_map(|id| world.machine(id));
+    machines.map(|machine| machine.status().counters.envelopes_sent).sum()
+}
+
+/// Each request comes in a packet of its own, and a round trip takes 2.4 ms.
+#[test]
+fn a_busy_leader_with_distant_followers_paces_its_exchanges() -> Result<(), Violation> {
+    let second = Duration::from_secs(1);
+    let mut world = World::new(Setup { latency: Duration::from_micros(1200), ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 4).with_depots(1);
+    load.offer(&mut world, 15_000, 2 * second)?;
+    let before = envelopes(&world);
+    let report = load.offer(&mut world, 15_000, second)?;
+    let sent = envelopes(&world) - before;
+    assert!(report.failed == 0 && report.p99 < Duration::from_millis(10), "{report:?}");
+    assert!(sent < 3300, "{sent} envelopes");
     Ok(())
 }

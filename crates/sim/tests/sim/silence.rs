@@ -34,26 +34,16 @@ fn total(world: &World, counter: fn(Counters) -> u64) -> u64 {
     world.machines().into_iter().map(|id| counter(world.machine(id).unwrap().status().counters)).sum()
 }
 
-/// A machine that is merely idle sends over three times as many envelopes.
+/// Bug 496. A machine that is merely idle sends over three times as many envelopes.
 #[test]
 fn an_idle_cluster_is_quiet_and_keeps_its_leaders() -> Result<(), Violation> {
-    idle_with_envelopes_below(13)
-}
-
-#[test]
-#[should_panic(expected = "envelopes a second")]
-fn known_496_an_idle_machine_sends_fewer_than_ten_envelopes_a_second() {
-    idle_with_envelopes_below(10).unwrap();
-}
-
-fn idle_with_envelopes_below(limit: u64) -> Result<(), Violation> {
     let (mut world, _) = cluster(1)?;
     world.run_for(10 * SECOND)?;
     let upsets = |world: &World| total(world, |counters| counters.elections_won + counters.probations);
     let before = (total(&world, |counters| counters.envelopes_sent), upsets(&world));
     world.run_for(30 * SECOND)?;
     let each_second = (total(&world, |counters| counters.envelopes_sent) - before.0) / MACHINES / 30;
-    assert!(each_second < limit, "{each_second} envelopes a second");
+    assert!(each_second < 10, "{each_second} envelopes a second");
     assert_eq!(upsets(&world), before.1);
     Ok(())
 }

@@ -107,12 +107,15 @@ struct Peer {
     evidence: Duration,
     accuses_me: bool,
     finds_me_lossy: bool,
+    /// It may leave out every second heartbeat.
+    is_quiescent: bool,
 }
 
 impl Peer {
     /// Returns the round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
     fn response_time(&self, silence: Duration) -> Duration {
-        self.round_trip.max(silence.saturating_sub(self.clock_rate.to_local(HEARTBEAT_INTERVAL)))
+        let interval = if self.is_quiescent { 2 * HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+        self.round_trip.max(silence.saturating_sub(self.clock_rate.to_local(interval)))
     }
 }
 
@@ -146,6 +149,7 @@ impl Judge {
     pub fn handle_vitals(&mut self, from: MachineId, vitals: MachineHeartbeat, now: Time) -> bool {
         let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
         (peer.report, peer.finds_me_lossy) = (vitals.report, vitals.ext.finds_you_lossy);
+        peer.is_quiescent = vitals.ext.is_quiescent;
         // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
         let sent_at = Time::from_micros(vitals.sent_at);
         if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod budget;
+pub(crate) mod cadence;
 mod fullness;
 pub(crate) mod gauge;
 pub(crate) mod offload;

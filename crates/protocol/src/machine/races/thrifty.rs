@@ -91,3 +91,16 @@ fn a_candidate_with_an_older_log_makes_the_other_follower_stand_at_once() {
     trio.run_ms(1);
     assert!(trio.sent(|packet| packet.from == ahead && packet.is(Kind::PreVote)).is_some());
 }
+
+#[test]
+fn a_follower_does_not_answer_the_news_of_a_commit() {
+    let (mut trio, [leader, asked, spare]) = in_steady_work();
+    trio.run_ms(200);
+    trio.write(leader, "new");
+    trio.run_ms(15);
+    trio.hold(|_| false);
+    trio.run_until_sent(|packet| packet.is(Kind::Heartbeat));
+    trio.run_ms(10);
+    assert!(trio.sent(|packet| packet.is(Kind::HeartbeatReply)).is_none());
+    assert!([asked, spare].iter().all(|&follower| trio.nodes(follower) == trio.nodes(leader)));
+}

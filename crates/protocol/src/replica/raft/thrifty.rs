@@ -34,8 +34,10 @@ const LARGE_APPEND_BYTES: usize = 16 << 10;
 /// long enough for a congested network, where asking both followers would add to the congestion.
 const LATENESS_MARGIN: Duration = Duration::from_millis(1);
 const LONGEST_PATIENCE: Duration = Duration::from_millis(50);
-/// After an election, a restart or a late exchange, this many exchanges are races, to find out who is quick now.
+/// After an election or a restart, this many exchanges are races, to find out who is quick now.
 const RACES_AFTER_DOUBT: u32 = 4;
+/// After a late exchange, so many are. Between virtual machines one in ten may be late by chance, and each race wakes two more threads.
+const RACES_AFTER_HEDGE: u32 = 1;
 /// One exchange in this many is a race in any case, so that a spare follower that has become quicker is noticed.
 const RACE_EVERY: u32 = 64;
 /// A follower whose own clients send this many requests a second is awake and syncing all the time. Sparing it would
@@ -64,8 +66,10 @@ pub struct Thrifty {
     sent_at: Time,
     /// A moving average of the time in which a majority answers.
     usual: Duration,
-    /// The exchanges that have begun since the last election, restart or late exchange.
-    since_doubt: u32,
+    /// So many of the next exchanges are races.
+    races_due: u32,
+    /// The exchanges that have begun since the last race.
+    since_race: u32,
     /// Whether the latest round has yet to be put to the followers that are not spare.
     must_ask: bool,
 }
@@ -95,7 +99,8 @@ impl Thrifty {
             sent: Default::default(),
             sent_at: Time::ZERO,
             usual: Duration::ZERO,
-            since_doubt: 0,
+            races_due: RACES_AFTER_DOUBT,
+            since_race: 0,
             must_ask: false,
         }
     }
@@ -144,14 +149,14 @@ impl Thrifty {
         }
     }
 
-    /// Repeats the question about a round that is still open, in case it was lost.
-    pub fn ask_again(&mut self) {
-        self.must_ask = true;
+    /// Repeats the question about a round that is still open, if it may have been lost.
+    pub fn ask_again(&mut self, now: Time) {
+        self.must_ask |= self.pending.front().is_none_or(|oldest| self.is_overdue(oldest, now));
     }
 
     /// A follower has restarted, so what was known of its speed no longer holds.
     pub fn handle_restart(&mut self) {
-        self.since_doubt = 0;
+        self.races_due = RACES_AFTER_DOUBT;
     }
 
     fn end_answered(&mut self, rounds: &ReadIndex, core: &Core, env: &mut Network) {
@@ -159,7 +164,11 @@ impl Thrifty {
         while let Some(exchange) = self.pending.front()
             && membership.has_majority(|voter| exchange.is_answered_by(voter, rounds, core, env))
         {
-            self.usual = (7 * self.usual + (env.now - exchange.began_at).min(LONGEST_PATIENCE)) / 8;
+            let took = (env.now - exchange.began_at).min(LONGEST_PATIENCE);
+            self.usual = (7 * self.usual + took) / 8;
+            if exchange.index.is_none() {
+                env.load.cadence.handle_round(took);
+            }
             for &voter in membership.voters.iter().filter(|voter| !exchange.spares.contains(voter)) {
                 if voter != env.me && !exchange.is_answered_by(voter, rounds, core, env) {
                     env.peers.note_lost_race(voter, env.now);
@@ -170,13 +179,13 @@ impl Thrifty {
     }
 
     fn begin(&mut self, round: Option<Round>, index: Option<Index>, core: &Core, env: &mut Network) {
-        let is_overdue = |oldest: &Exchange| env.now - oldest.began_at >= self.patience();
-        let is_race = self.since_doubt.is_multiple_of(RACE_EVERY)
-            || self.since_doubt < RACES_AFTER_DOUBT
-            || self.pending.front().is_some_and(is_overdue)
+        let is_race = self.races_due > 0
+            || self.since_race + 1 >= RACE_EVERY
+            || self.pending.front().is_some_and(|oldest| self.is_overdue(oldest, env.now))
             || self.pending.len() >= MAX_TIMED
             || core.consensus.is_handing_over();
-        self.since_doubt = self.since_doubt.wrapping_add(1);
+        self.races_due = self.races_due.saturating_sub(1);
+        self.since_race = if is_race { 0 } else { self.since_race + 1 };
         let spares = if is_race { Spares::new() } else { choose_spares(core, env) };
         // A follower that is no longer spare needs the entries that were deferred before it can answer for these.
         self.spares
@@ -203,12 +212,16 @@ impl Thrifty {
         env.moments |= Moment::Hedged;
         self.spares.drain(..).for_each(|spare| env.peers.expedite(spare));
         self.pending.iter_mut().for_each(|exchange| exchange.spares.clear());
-        (self.since_doubt, self.must_ask) = (0, true);
+        (self.races_due, self.must_ask) = (self.races_due.max(RACES_AFTER_HEDGE), true);
     }
 
     fn hedge_at(&self) -> Time {
         let oldest = self.pending.iter().find(|exchange| !exchange.spares.is_empty());
         oldest.map_or(Time::NEVER, |exchange| exchange.began_at + self.patience())
+    }
+
+    fn is_overdue(&self, exchange: &Exchange, now: Time) -> bool {
+        now - exchange.began_at >= self.patience()
     }
 
     fn patience(&self) -> Duration {

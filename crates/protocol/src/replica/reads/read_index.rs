@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::read_queue::ReadQueue;
 use crate::base::planted::planted;
+use crate::cluster::load::cadence::BATCHING_RATE;
 use crate::env::{Env, Network};
 use crate::message::query::Query;
 use crate::message::replica::{ReplicaMessage, Round};
@@ -17,8 +18,7 @@ use crate::{Index, MachineId, Term, Time};
 
 /// The longest that a confirmation waits for the acknowledgment of entries, with which it then shares a packet.
 const PIGGYBACK_WAIT: Duration = Duration::from_millis(2);
-/// A leader with this many requests a second has so many in each round that a packet of its own costs them little.
-const BATCHING_RATE: f32 = 10_000.0;
+const FEW_READS: usize = 4;
 
 /// The leader's half.
 #[derive(Default)]
@@ -42,6 +42,11 @@ impl ReadIndex {
         round <= self.latest() && self.queue.rounds().next().is_none_or(|(oldest, _)| round < oldest)
     }
 
+    /// Whether so few reads wait that each costs the machine a wake-up of its own.
+    pub fn has_few_reads(&self) -> bool {
+        self.queue.len() < FEW_READS
+    }
+
     pub fn is_full(&self) -> bool {
         self.queue.is_full()
     }
@@ -56,9 +61,14 @@ impl ReadIndex {
         self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round)
     }
 
-    /// Begins a round if any reads need one and fewer than `window` are in flight. Nobody is asked about it yet.
-    pub fn begin(&mut self, window: usize, core: &Core) {
-        self.queue.begin(core.consensus.committed(), window);
+    /// Begins a round if any reads need one, fewer than `window` are in flight, and it is time. Nobody is asked about it yet.
+    pub fn begin(&mut self, window: usize, core: &Core, env: &mut Network) {
+        if self.queue.may_begin(window) {
+            match env.load.cadence.admit_round(env.cx.now) {
+                Ok(()) => _ = self.queue.begin(core.consensus.committed(), window),
+                Err(at) => env.wake_at(at),
+            }
+        }
     }
 
     /// Returns the round that began last.
@@ -95,6 +105,7 @@ pub fn confirm(leader: MachineId, term: Term, round: Round, core: &Core, env: &m
         // Reads do not wait for a disk that is slow.
         let acknowledges_soon =
             !core.consensus.is_synced() && env.storage.log.sync_time(env.now) < PIGGYBACK_WAIT;
+        // A busy leader has so many reads in each round that a packet of their own costs them little.
         let is_light = || core.burden_of(leader, env).is_none_or(|burden| burden.rate < BATCHING_RATE);
         let deadline = if acknowledges_soon && is_light() { env.now + PIGGYBACK_WAIT } else { Time::ZERO };
         core.send_by(leader, ReplicaMessage::Confirmed(term, round), deadline, env);

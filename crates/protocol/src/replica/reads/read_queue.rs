@@ -25,6 +25,10 @@ impl<T> ReadQueue<T> {
         ReadQueue { latest, next: Vec::new(), begun: VecDeque::new(), waiting: 0, is_demanded: false }
     }
 
+    pub fn len(&self) -> usize {
+        self.waiting
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting == 0
     }
@@ -49,9 +53,14 @@ impl<T> ReadQueue<T> {
         Round(self.latest.0 + 1)
     }
 
-    /// Begins a round, if any reads need one and fewer than `window` are in flight.
+    /// Whether any reads need a round, and fewer than `window` are in flight.
+    pub fn may_begin(&self, window: usize) -> bool {
+        (!self.next.is_empty() || self.is_demanded) && self.begun.len() < window
+    }
+
+    /// Begins a round, if it [may](Self::may_begin).
     pub fn begin(&mut self, note: T, window: usize) -> Option<Round> {
-        if (self.next.is_empty() && !self.is_demanded) || self.begun.len() >= window {
+        if !self.may_begin(window) {
             return None;
         }
         self.latest.0 += 1;

@@ -140,6 +140,11 @@ impl Clients {
         self.inline.wait(driver, due)
     }
 
+    /// Leaves requests in the sockets that the driver's thread serves until that time.
+    pub fn gather_until(&mut self, time: Instant) {
+        self.inline.pacer.extend_to(time);
+    }
+
     /// Whether I/O threads serve the sockets at present.
     pub fn is_lent(&self) -> bool {
         self.lent_to > 0

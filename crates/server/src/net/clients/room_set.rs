@@ -23,7 +23,7 @@ pub struct PolledRoom {
 pub struct RoomSet {
     rooms: Vec<PolledRoom>,
     threads: usize,
-    pacer: Pacer,
+    pub pacer: Pacer,
     /// Whether the last wait has left the requests to gather for longer.
     is_gathering: bool,
     replies: Replies,
