@@ -60,6 +60,8 @@ fn a_burst_of_reads_is_shared_with_followers_before_the_leader_asks() -> Result<
     world.await_groups()?;
     let client = world.add_client(ClientKind::Smart(world.machines()));
     let get = || Op::Get { key: "key".into() };
+    // The first lookup finds the leader, and the second connects to it.
+    world.call(client, get(), SECOND)?;
     world.call(client, get(), SECOND)?;
     for _ in 0..BURST {
         world.submit(client, get(), 5 * SECOND);
