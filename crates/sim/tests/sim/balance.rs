@@ -13,6 +13,8 @@ use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, Ticket, Wo
 use rightlink_tree::{Fences, MAX_KEY_BYTES};
 use rightlink_wire::{Op, Write};
 
+use crate::sweep::sweep;
+
 const SECOND: Duration = Duration::from_secs(1);
 const REQUESTS_A_SECOND: u32 = 2000;
 const DEPOTS: usize = 60;
@@ -159,14 +161,13 @@ fn peaks_as_the_busy_depot_changes(seed: u64) -> Result<Vec<f64>, Violation> {
     floor.world.check_history().map(|()| found)
 }
 
-/// About one run in seven exceeds a limit for a moment, so the limits are for the mean of three.
 #[test]
-fn balance_follows_the_busy_depot_and_data_stays_even() -> Result<(), Violation> {
-    let runs: Vec<_> = (0..3).map(peaks_as_the_busy_depot_changes).collect::<Result<_, _>>()?;
-    for (figure, limit) in [2.6 * 1.2, 2.6 * 1.2, 1.3].into_iter().enumerate() {
-        assert!(runs.iter().map(|run| run[figure]).sum::<f64>() / 3.0 < limit, "{runs:?}");
-    }
-    Ok(())
+fn balance_follows_the_busy_depot_and_data_stays_even() {
+    sweep(0..3, |seed| {
+        let peaks = peaks_as_the_busy_depot_changes(seed)?;
+        assert!(peaks[0] < 2.6 * 1.2 && peaks[1] < 2.6 * 1.2 && peaks[2] < 1.3, "{peaks:?}");
+        Ok(())
+    })
 }
 
 #[test]
