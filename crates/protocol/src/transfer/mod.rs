@@ -22,6 +22,7 @@ mod receiver;
 mod sender;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::time::Duration;
 

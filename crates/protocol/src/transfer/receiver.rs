@@ -8,15 +8,13 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::window::Window;
 use super::{LENGTH_BYTES, PIECES_PER_WINDOW, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId, TIMEOUT};
 use crate::Time;
 use crate::base::codec;
 
 /// A pull is repeated when its answer is this much later than the fastest one so far.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
-/// Windows halve when one is this much later than the fastest, and double while they are less than half as late. The
-/// heartbeats that share the link wait behind a window, so this is well below an election timeout.
-const TARGET_DELAY: Duration = Duration::from_millis(50);
 
 /// Pulls the pieces of one stream in order, with delay-based congestion control.
 pub struct Receiver {
@@ -24,29 +22,23 @@ pub struct Receiver {
     /// How many bytes have arrived in order, and by their offsets the pieces that have overtaken the next.
     offset: u64,
     early: BTreeMap<u64, Piece>,
-    /// The size of the next window, and the most that it may grow to.
-    window_bytes: usize,
-    largest_window_bytes: usize,
+    window: Window,
     /// When the present window was first pulled, if it has been.
     pulled_at: Option<Time>,
     next_pull_at: Time,
-    fastest_round_trip: Option<Duration>,
     advanced_at: Time,
 }
 
 impl Receiver {
     /// Makes a receiver that adopts the stream of the first opening piece that it is given.
     pub fn new(piece_bytes: usize, now: Time) -> Receiver {
-        let largest_window_bytes = PIECES_PER_WINDOW * piece_bytes;
         Receiver {
             stream: None,
             offset: 0,
             early: BTreeMap::new(),
-            window_bytes: largest_window_bytes.min(SMALLEST_WINDOW_BYTES),
-            largest_window_bytes,
+            window: Window::new(piece_bytes),
             pulled_at: None,
             next_pull_at: now,
-            fastest_round_trip: None,
             advanced_at: now,
         }
     }
@@ -82,28 +74,13 @@ impl Receiver {
         }
         if let Some(last) = ready.iter().rfind(|piece| piece.ends_window) {
             match self.pulled_at.take() {
-                Some(pulled_at) => self.adapt(now - pulled_at),
+                Some(pulled_at) => self.window.adapt(now - pulled_at),
                 // The sender chose this size, and the link has carried it.
-                None => self.resize(self.window_bytes.max(2 * last.len())),
+                None => self.window.resize(self.window.bytes().max(2 * last.len())),
             }
             self.next_pull_at = now;
         }
         ready
-    }
-
-    /// Sizes the next window by the queueing delay of the last, so that distance is not mistaken for congestion.
-    fn adapt(&mut self, round_trip: Duration) {
-        let fastest = self.fastest_round_trip.map_or(round_trip, |fastest| fastest.min(round_trip));
-        self.fastest_round_trip = Some(fastest);
-        if round_trip - fastest >= TARGET_DELAY {
-            self.resize(self.window_bytes / 2);
-        } else if round_trip - fastest < TARGET_DELAY / 2 {
-            self.resize(self.window_bytes * 2);
-        }
-    }
-
-    fn resize(&mut self, window_bytes: usize) {
-        self.window_bytes = window_bytes.max(SMALLEST_WINDOW_BYTES).min(self.largest_window_bytes);
     }
 
     /// Holds the next pull back until `time`.
@@ -123,10 +100,10 @@ impl Receiver {
         if is_due {
             if self.pulled_at.is_some() {
                 // The window may be late rather than lost, and a large copy would only make the link slower.
-                self.resize(SMALLEST_WINDOW_BYTES);
+                self.window.resize(SMALLEST_WINDOW_BYTES);
             }
             self.pulled_at.get_or_insert(now);
-            self.next_pull_at = now + RETRANSMIT_AFTER + self.fastest_round_trip.unwrap_or_default();
+            self.next_pull_at = now + RETRANSMIT_AFTER + self.window.fastest_round_trip();
         }
         *wake = self.next_pull_at.min(*wake);
         is_due.then(|| self.next_pull())
@@ -134,7 +111,7 @@ impl Receiver {
 
     /// Returns the pull that acknowledges all that has arrived.
     pub fn next_pull(&self) -> Pull {
-        Pull { stream: self.stream, offset: self.offset, window_bytes: self.window_bytes }
+        Pull { stream: self.stream, offset: self.offset, window_bytes: self.window.bytes() }
     }
 
     /// Says whether the stream has stood still for so long that it should be given up.

@@ -1,4 +1,8 @@
 //! The sending side of a stream.
+//!
+//! The receiver sizes each window by how long the last took to come. It cannot tell a slow link from a sender that holds its windows
+//! back, for a throttle or a disk, and would soon ask for the smallest. So a sender that has done that times the link itself, from a
+//! window to its acknowledgment. Both figures err toward a small window, and the larger one counts.
 
 use std::marker::PhantomData;
 use std::time::Duration;
@@ -6,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 
+use super::window::Window;
 use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId};
 use crate::Time;
 use crate::base::codec;
@@ -13,6 +18,8 @@ use crate::base::codec;
 /// Items that come from disk may fill a window slowly. After this long the window goes as it is, before the receiver
 /// takes its pull for lost.
 const LONGEST_FILLING: Duration = Duration::from_millis(100);
+/// To hold a window back for this long may keep the receiver from asking for a larger one.
+const MISLEADING_HOLD: Duration = Duration::from_millis(10);
 
 /// Encodes items of type `T`, and cuts them into the pieces that the receiver asks for.
 pub struct Sender<T> {
@@ -26,9 +33,18 @@ pub struct Sender<T> {
     /// Since when the receiver has been waiting for that window, if it is.
     wanted_since: Option<Time>,
     pulled_at: Time,
+    /// The size that the link has been found to bear, and the window that is in flight.
+    own_window: Window,
+    in_flight: Option<InFlight>,
     is_closed: bool,
     has_sent_last: bool,
     items: PhantomData<fn(T)>,
+}
+
+struct InFlight {
+    sent_at: Time,
+    bytes: usize,
+    was_held: bool,
 }
 
 impl<T: Serialize> Sender<T> {
@@ -42,6 +58,8 @@ impl<T: Serialize> Sender<T> {
             window_bytes: piece_bytes,
             wanted_since: Some(now),
             pulled_at: now,
+            own_window: Window::new(piece_bytes),
+            in_flight: None,
             is_closed: false,
             has_sent_last: false,
             items: PhantomData,
@@ -60,7 +78,12 @@ impl<T: Serialize> Sender<T> {
     /// Says whether the stream wants another item. It keeps one window ready behind the one in flight, so that reading
     /// the disk overlaps with the network.
     pub fn has_room(&self) -> bool {
-        !self.is_closed && self.unacknowledged.len() < 2 * self.window_bytes
+        self.room_bytes() > 0
+    }
+
+    /// Returns how much more it wants now.
+    pub fn room_bytes(&self) -> usize {
+        if self.is_closed { 0 } else { (2 * self.window_bytes).saturating_sub(self.unacknowledged.len()) }
     }
 
     /// Appends an item to the stream.
@@ -84,14 +107,35 @@ impl<T: Serialize> Sender<T> {
         let acknowledged = pull.offset.checked_sub(self.offset).filter(|_| is_ours);
         if let Some(acknowledged) = acknowledged.filter(|&bytes| bytes <= self.unacknowledged.len() as u64) {
             self.unacknowledged.drain(..acknowledged as usize);
-            (self.offset, self.window_bytes, self.pulled_at) = (pull.offset, pull.window_bytes, now);
+            let least = self.window_by_own_timing(acknowledged as usize, now);
+            (self.offset, self.window_bytes, self.pulled_at) =
+                (pull.offset, pull.window_bytes.max(least), now);
             self.wanted_since.get_or_insert(now);
         }
     }
 
+    /// Returns the least size of the next window, given a pull that has `acknowledged` so many more bytes.
+    fn window_by_own_timing(&mut self, acknowledged: usize, now: Time) -> usize {
+        match self.in_flight.take() {
+            // The pull is repeated because the window has not left yet.
+            None if self.offset > 0 => self.window_bytes,
+            Some(InFlight { sent_at, bytes, was_held }) if acknowledged >= bytes => {
+                self.own_window.resize(bytes);
+                self.own_window.adapt(now - sent_at);
+                if was_held { self.own_window.bytes() } else { 0 }
+            }
+            _ => 0,
+        }
+    }
+
+    /// Makes the next window a small one.
+    pub fn shrink(&mut self) {
+        self.window_bytes = self.window_bytes.min(SMALLEST_WINDOW_BYTES);
+    }
+
     /// Makes a small window due without a pull, to find out whether anybody still receives the stream.
     pub fn probe(&mut self, now: Time) {
-        self.window_bytes = self.window_bytes.min(SMALLEST_WINDOW_BYTES);
+        self.shrink();
         self.wanted_since.get_or_insert(now);
     }
 
@@ -108,6 +152,8 @@ impl<T: Serialize> Sender<T> {
         let window = Bytes::copy_from_slice(&self.unacknowledged[..at_hand.min(wanted)]);
         let ends_stream = self.is_closed && window.len() == at_hand;
         (self.wanted_since, self.has_sent_last) = (None, self.has_sent_last || ends_stream);
+        let was_held = now - wanted_since >= MISLEADING_HOLD;
+        self.in_flight = Some(InFlight { sent_at: now, bytes: window.len(), was_held });
         let piece_from = |start: usize| {
             let end = window.len().min(start + self.piece_bytes);
             let (offset, ends_window) = (self.offset + start as u64, end == window.len());

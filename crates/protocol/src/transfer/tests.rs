@@ -21,6 +21,8 @@ struct Link {
     one_way: Duration,
     /// The chance that a message is lost, and the chance that it comes again later.
     mishaps: f64,
+    /// The sender holds each window back for this long after the last, as its throttle may.
+    rest: Duration,
 }
 
 enum Packet {
@@ -44,6 +46,7 @@ fn transfer(items: &[Bytes], piece_bytes: usize, link: Link, rng: &mut Rng) -> O
     let (mut receiver, mut decoder) = (Receiver::new(piece_bytes, now), Decoder::default());
     let (mut sender, mut sender_rng) = (None::<Sender<Bytes>>, rng.fork());
     let (mut unread, mut read_bytes, mut outcome) = (items.iter(), 0_usize, Outcome::default());
+    let mut rests_until = Time::ZERO;
     let mut in_flight: BTreeMap<(Time, u64), Packet> = BTreeMap::new();
     let mut post = |in_flight: &mut BTreeMap<_, _>, at: Time, packet: &dyn Fn() -> Packet| {
         if rng.f64() >= link.mishaps {
@@ -86,7 +89,10 @@ fn transfer(items: &[Bytes], piece_bytes: usize, link: Link, rng: &mut Rng) -> O
         }
         let ahead = read_bytes.saturating_sub(receiver.received_bytes() as usize);
         outcome.most_bytes_ahead = outcome.most_bytes_ahead.max(ahead);
-        let window = sender.poll_pieces(now);
+        let window = if now < rests_until { Vec::new() } else { sender.poll_pieces(now) };
+        if !window.is_empty() {
+            rests_until = now + link.rest;
+        }
         outcome.largest_window = outcome.largest_window.max(window.iter().map(Piece::len).sum());
         for piece in window {
             free_at = free_at.max(now) + MILLISECOND * (piece.len() / link.bytes_per_millisecond) as u32;
@@ -108,7 +114,8 @@ fn items_arrive_once_and_in_order_although_messages_are_lost_repeated_and_late()
         let mut rng = Rng::with_seed(seed);
         let piece_bytes = [50, 3000, 100_000][seed as usize % 3];
         let items = draw_items(rng.usize(..60), 3 * piece_bytes, &mut rng);
-        let link = Link { bytes_per_millisecond: 1 << 20, one_way: MILLISECOND, mishaps: 0.1 };
+        let link =
+            Link { bytes_per_millisecond: 1 << 20, one_way: MILLISECOND, mishaps: 0.1, rest: Duration::ZERO };
         let outcome = transfer(&items, piece_bytes, link, &mut rng);
         assert!(outcome.items == items, "seed {seed}");
         assert!(outcome.largest_piece <= piece_bytes);
@@ -124,7 +131,7 @@ fn a_slow_link_carries_each_byte_once_and_keeps_a_short_queue() {
     let mut rng = Rng::with_seed(1);
     let items = draw_items(500, 32 << 10, &mut rng);
     // At 8 Mbit/s, a window of the full size would take a second.
-    let link = Link { bytes_per_millisecond: 1000, one_way: MILLISECOND, mishaps: 0.0 };
+    let link = Link { bytes_per_millisecond: 1000, one_way: MILLISECOND, mishaps: 0.0, rest: Duration::ZERO };
     let outcome = transfer(&items, PIECE_BYTES, link, &mut rng);
     let stream_bytes: usize = items.iter().map(Bytes::len).sum();
     assert!(outcome.bytes_sent < stream_bytes + stream_bytes / 100);
@@ -135,8 +142,27 @@ fn a_slow_link_carries_each_byte_once_and_keeps_a_short_queue() {
 fn a_distant_sender_is_not_mistaken_for_a_slow_link() {
     let mut rng = Rng::with_seed(1);
     let items = draw_items(500, 32 << 10, &mut rng);
-    let link = Link { bytes_per_millisecond: 100_000, one_way: 150 * MILLISECOND, mishaps: 0.0 };
+    let link = Link {
+        bytes_per_millisecond: 100_000,
+        one_way: 150 * MILLISECOND,
+        mishaps: 0.0,
+        rest: Duration::ZERO,
+    };
     assert_eq!(transfer(&items, PIECE_BYTES, link, &mut rng).largest_window, PIECES_PER_WINDOW * PIECE_BYTES);
+}
+
+/// Copies for a member that had returned to busy machines used to crawl in windows of the smallest size.
+#[test]
+fn a_sender_that_holds_back_is_not_mistaken_for_a_slow_link_nor_hides_one() {
+    let mut rng = Rng::with_seed(1);
+    let items = draw_items(500, 32 << 10, &mut rng);
+    for rest in [80, 300].map(Duration::from_millis) {
+        let link = Link { bytes_per_millisecond: 100_000, one_way: MILLISECOND, mishaps: 0.0, rest };
+        let outcome = transfer(&items, PIECE_BYTES, link, &mut rng);
+        assert_eq!(outcome.largest_window, PIECES_PER_WINDOW * PIECE_BYTES);
+        let outcome = transfer(&items, PIECE_BYTES, Link { bytes_per_millisecond: 1000, ..link }, &mut rng);
+        assert!(outcome.longest_queue < 100 * MILLISECOND, "{:?}", outcome.longest_queue);
+    }
 }
 
 /// Returns the first two pieces of a new stream. The pieces of all such streams begin at the same offsets.

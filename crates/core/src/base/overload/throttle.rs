@@ -8,9 +8,9 @@
 //! What is usual may itself be a backlog, as when the survivors of a failure are at their limit. So copying *gives way* while
 //! requests queue for the machine's thread, and takes only the time that they leave. `journal/returns.md` has the measurements.
 
-use std::ops::Range;
 use std::time::Duration;
 
+use super::request_queue::QUEUE_TARGET;
 use crate::Time;
 
 /// Sent and received together. Below this, a missing copy is the greater harm.
@@ -19,12 +19,17 @@ const LEAST_BYTES_A_SECOND: f64 = (40 << 20) as f64;
 const YIELDING_BYTES_A_SECOND: f64 = (5 << 20) as f64;
 /// No transfer waits for longer than this for the sake of others, since its peer would soon give it up.
 pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// A machine with time to spare takes in its requests within a turn or two.
-const BACKLOG: Duration = Duration::from_millis(3);
+/// A busy machine always has a queue. From this length on it is [long](super::request_queue::RequestQueue::is_long), and clients hold requests back.
+const BACKLOG: Duration = QUEUE_TARGET.checked_div(2).unwrap();
 /// Requests come in bursts, so a backlog is over only when none has been seen for this long.
 const CALM: Duration = Duration::from_millis(20);
 /// A backlog that outlasts so much giving way is not the copy's doing. It may be a bulk load, which fills any machine for hours.
 const LONGEST_YIELDING: Duration = Duration::from_secs(30);
+/// The same for a copy that puts a member back to work. At the yielding rate it would not even keep up with the writes, and nothing else
+/// ends the backlog of survivors that are over their limit.
+const LONGEST_YIELDING_OF_RELIEF: Duration = Duration::from_secs(2);
+/// A backlog's age falls so many times as fast while the queue is short, as even that of an overloaded machine often is for a moment.
+const RECOVERY: u32 = 2;
 /// Waits may be so many times the usual, and this much longer.
 const TOLERANCE: (f64, Duration) = (1.6, Duration::from_micros(200));
 /// The share by which one tick raises the rate if nobody waits at all.
@@ -47,8 +52,13 @@ pub struct Throttle {
     /// A moving average of the longest waits of ticks without copying.
     usual_wait: Option<Duration>,
     ticks_since_rest: u32,
-    /// When the latest backlog began, and when it ends unless it is seen again.
-    backlog: Range<Time>,
+    /// When the latest backlog ends unless it is seen again.
+    backlog_until: Time,
+    /// For how long the queue has mostly been long, and when it was last seen.
+    backlog_age: Duration,
+    queue_seen_at: Time,
+    /// Until this time, a transfer that goes before the others is under way.
+    favours_until: Time,
 }
 
 impl Default for Throttle {
@@ -61,7 +71,10 @@ impl Default for Throttle {
             longest_wait: Duration::ZERO,
             usual_wait: None,
             ticks_since_rest: 0,
-            backlog: Time::ZERO..Time::ZERO,
+            backlog_until: Time::ZERO,
+            backlog_age: Duration::ZERO,
+            queue_seen_at: Time::ZERO,
+            favours_until: Time::ZERO,
         }
     }
 }
@@ -70,9 +83,18 @@ impl Throttle {
     /// Pays for bytes that were just copied, and returns when their transfer may go on. Transfers queue behind one
     /// another, so none starves.
     pub fn spend(&mut self, now: Time, bytes: usize) -> Time {
+        self.spend_yielding(now, bytes, LONGEST_YIELDING)
+    }
+
+    /// Does the same for a copy whose receiver will take work off this machine.
+    pub fn spend_on_relief(&mut self, now: Time, bytes: usize) -> Time {
+        self.spend_yielding(now, bytes, LONGEST_YIELDING_OF_RELIEF)
+    }
+
+    fn spend_yielding(&mut self, now: Time, bytes: usize, longest: Duration) -> Time {
         let yielded_at = self.paid_at.max(now) + time_for(bytes, YIELDING_BYTES_A_SECOND);
         self.spend_urgently(now, bytes);
-        if self.backlog.contains(&now) && now - self.backlog.start < LONGEST_YIELDING {
+        if now < self.backlog_until && self.backlog_age < longest {
             self.paid_at = self.paid_at.max(yielded_at.min(now + LONGEST_PAUSE));
         }
         self.free_at(now)
@@ -81,9 +103,17 @@ impl Throttle {
     /// Does the same for a transfer that would never end if it gave way.
     pub fn spend_urgently(&mut self, now: Time, bytes: usize) -> Time {
         self.bytes += bytes;
-        let rate = if self.backlog.contains(&now) { LEAST_BYTES_A_SECOND } else { self.bytes_a_second };
+        let rate = if now < self.backlog_until { LEAST_BYTES_A_SECOND } else { self.bytes_a_second };
         self.paid_at = self.paid_at.max(now) + time_for(bytes, rate);
         self.free_at(now)
+    }
+
+    /// Returns the earliest time at which a transfer may go on. While one that `is_favoured` advances, the others pause after each piece.
+    pub fn take_turn(&mut self, now: Time, is_favoured: bool) -> Time {
+        if is_favoured {
+            self.favours_until = now + LONGEST_PAUSE / 2;
+        }
+        if is_favoured { now } else { self.favours_until }
     }
 
     /// Returns when all that has been copied is paid for.
@@ -98,10 +128,14 @@ impl Throttle {
 
     /// Notes how long the requests of this turn have waited for the machine's thread.
     pub fn note_queue(&mut self, now: Time, delay: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.queue_seen_at, now);
         if delay >= BACKLOG {
-            // A long turn is no calm.
-            let is_new = now > self.backlog.end + delay;
-            self.backlog = if is_new { now } else { self.backlog.start }..now + CALM;
+            self.backlog_until = now + CALM;
+            // One stall is no lasting backlog.
+            self.backlog_age =
+                (self.backlog_age + elapsed.min(2 * CALM)).min(LONGEST_YIELDING + LONGEST_PAUSE);
+        } else {
+            self.backlog_age = self.backlog_age.saturating_sub(RECOVERY * elapsed);
         }
     }
 
@@ -212,6 +246,20 @@ mod tests {
     #[test]
     fn a_backlog_that_never_ends_does_not_hold_a_copy_back_for_long() {
         assert!(copy_beside(1.0, 100).1 > 2800);
+    }
+
+    /// Clients' windows leave the queue of an overloaded machine short now and then, which used to make each backlog seem new.
+    #[test]
+    fn a_copy_that_brings_relief_soon_stops_giving_way_to_an_overload() {
+        let (mut throttle, mut next, mut copied) = (Throttle::default(), Time::ZERO, 0);
+        for millis in 0..10_000 {
+            let now = Time::from_micros(1000 * millis);
+            throttle.note_queue(now, if millis % 1000 < 900 { QUEUE_TARGET } else { Duration::ZERO });
+            if now >= next {
+                (next, copied) = (throttle.spend_on_relief(now, 1 << 20), copied + 1);
+            }
+        }
+        assert!(copied > 250, "{copied} MiB");
     }
 
     #[test]

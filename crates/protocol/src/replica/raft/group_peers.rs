@@ -288,6 +288,18 @@ impl GroupPeers {
         others.map(committed).min().unwrap_or(core.consensus.committed())
     }
 
+    /// Does the same, but leaves out the members that the log has outrun. They will copy the group, and no more of it is of use to them.
+    pub fn committed_within_log(&self, core: &Core, env: &Context) -> Index {
+        let (consensus, base) = (&core.consensus, core.consensus.base().index);
+        let needed_after = |member| {
+            let committed = self.standings.get(&member).map_or(Index(0), |(standing, _)| standing.committed);
+            (committed >= base || (consensus.leads() && !consensus.needs_snapshot(member)))
+                .then_some(committed)
+        };
+        let others = consensus.membership().members().filter(|&member| member != env.me);
+        others.filter_map(needed_after).min().unwrap_or(consensus.committed())
+    }
+
     /// Returns the least of `index` and what the replicas in touch have applied, whether they are members or not.
     pub fn least_applied(&self, index: Index) -> Index {
         self.standings.values().map(|(standing, _)| standing.applied.index).fold(index, Index::min)

@@ -30,7 +30,7 @@ const PATIENCE: Duration = Duration::from_millis(50);
 /// an answer for as long as an election may take, and the question is repeated.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 const ASK_AGAIN: Duration = Duration::from_millis(20);
-/// So many reads may wait for this replica's disk, each for [`PATIENCE`]. The leader's may be quicker, or have the leaf in memory.
+/// So many reads may wait for this replica's disk, usually for [`PATIENCE`]. The leader's may be quicker, or have the leaf in memory.
 const MAX_COLD_READS: usize = 4096;
 /// A follower that keeps up is a few dozen entries behind its leader at most.
 const FAR_BEHIND: u64 = 256;
@@ -63,6 +63,7 @@ pub struct Proxy {
     backlog: ReadBacklog,
     /// The reads whose question is settled and that wait for a page.
     cold: Vec<(Query, Unread)>,
+    cold_patience: Duration,
     /// What this replica had applied at its leader's last heartbeat.
     applied: Index,
     /// How many reads it has been asked for.
@@ -78,6 +79,7 @@ impl Proxy {
             queue: ReadQueue::after(Round::random(&mut env.rng)),
             backlog: ReadBacklog::default(),
             cold: Vec::new(),
+            cold_patience: PATIENCE,
             applied: Index::default(),
             asked: 0,
             spans: [(env.now, 0); 2],
@@ -138,7 +140,7 @@ impl Proxy {
 
     pub fn poll(&mut self, guide: Guide, core: &mut Core, env: &mut Env) {
         let leader = if let Guide::Leader(leader) = guide { Some(leader) } else { None };
-        self.poll_cold(leader.is_some(), core, env);
+        self.poll_cold(leader, core, env);
         loop {
             self.queue
                 .begin(Question { began_at: env.now, asked: None, committed: None }, QUESTIONS_IN_FLIGHT);
@@ -169,10 +171,14 @@ impl Proxy {
         }
     }
 
-    /// Goes on with the reads whose pages have come. Only a replica that `follows` a leader is sure to have its state whole.
-    fn poll_cold(&mut self, follows: bool, core: &mut Core, env: &mut Env) {
+    /// Goes on with the reads whose pages have come. Only a replica that follows a `leader` is sure to have its state whole.
+    fn poll_cold(&mut self, leader: Option<MachineId>, core: &mut Core, env: &mut Env) {
+        // A backlog delays the pages too. A congested leader would be no quicker, and would have to read each of them again.
+        let is_congested = |leader| core.burden_of(leader, env).is_some_and(|burden| burden.is_congested);
+        let are_both_busy = env.load.gauge.is_strained(env.now) && leader.is_some_and(is_congested);
+        self.cold_patience = if are_both_busy { LONGEST_WAIT } else { PATIENCE };
         for (query, unread) in std::mem::take(&mut self.cold) {
-            if !follows || env.now - query.arrived >= PATIENCE {
+            if leader.is_none() || env.now - query.arrived >= self.cold_patience {
                 env.answer(query, Answer::NotHere);
             } else if env.storage.pages.is_still(unread) {
                 self.await_page(query, unread, env);
@@ -198,7 +204,7 @@ impl Proxy {
     }
 
     fn await_page(&mut self, query: Query, unread: Unread, env: &mut Network) {
-        env.wake_at(query.arrived + PATIENCE);
+        env.wake_at(query.arrived + self.cold_patience);
         self.cold.push((query, unread));
     }
 

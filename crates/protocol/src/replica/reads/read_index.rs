@@ -76,11 +76,17 @@ impl ReadIndex {
         self.queue.latest()
     }
 
-    /// Asks all followers but the `spares` about the latest round, which also settles those before it.
+    /// Asks all followers but the `spares` about the latest round, which also settles those before it. One that has fallen
+    /// silent is left out while the others suffice. It would answer thousands of old questions when it returned.
     pub fn ask(&self, spares: &[MachineId], core: &Core, env: &mut Network) {
         let Some((latest, _)) = self.queue.rounds().next_back() else { return };
-        for &voter in &core.consensus.membership().voters {
-            if voter != env.me && !spares.contains(&voter) && !env.peers.is_closed(voter) {
+        let membership = core.consensus.membership();
+        let others_suffice =
+            |env: &Network| membership.has_majority(|voter| voter == env.me || env.hears(voter));
+        for &voter in &membership.voters {
+            let is_needed =
+                |env: &Network| env.hears(voter) || !(env.peers.is_closed(voter) || others_suffice(env));
+            if voter != env.me && !spares.contains(&voter) && is_needed(env) {
                 core.send(voter, ReplicaMessage::Confirm(core.consensus.term(), latest), env);
             }
         }

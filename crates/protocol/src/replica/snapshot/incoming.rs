@@ -21,6 +21,8 @@ pub struct Incoming {
     pub request: Request,
     pub receiver: Receiver,
     since: Index,
+    /// This machine is the group's first member. It gets the lead once the copy has ended, so that copy goes first.
+    is_favoured: bool,
     /// The newest state that the copy had read when this stream was opened.
     newest: Prefix,
     decoder: Decoder,
@@ -53,6 +55,7 @@ impl Incoming {
             request: Request { id: env.rng.u64(..), since: core.consensus.applied_prefix() },
             receiver: Receiver::new(env.limits.piece_bytes, env.now),
             since,
+            is_favoured: env.roster.members_of(core.state.group()).first() == Some(&env.me),
             newest: core.state.staged.progress().expect("a stream belongs to a copy").newest(),
             decoder: Decoder::default(),
             pieces: VecDeque::new(),
@@ -71,7 +74,11 @@ impl Incoming {
     pub fn accept(&mut self, piece: Piece, env: &mut Network) -> u64 {
         let before = self.receiver.received_bytes();
         for piece in self.receiver.accept(piece, env.now) {
-            self.receiver.pause_until(pay_for(&piece, matches!(self.part, Part::Snapshot), env));
+            let is_snapshot = matches!(self.part, Part::Snapshot);
+            self.receiver.pause_until(pay_for(&piece, is_snapshot, false, env));
+            if !is_snapshot {
+                self.receiver.pause_until(env.load.throttle.take_turn(env.cx.now, self.is_favoured));
+            }
             if !piece.is_last {
                 env.moments |= Moment::ChunkReceived;
             }

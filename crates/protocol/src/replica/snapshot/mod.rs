@@ -31,12 +31,16 @@ use crate::{Term, Time};
 
 /// Pays the machine's throttle for a piece that was sent or received, and returns when its stream may go on.
 ///
-/// A replica goes on with a large snapshot only if its passes have stopped shrinking, so that one no longer gives way to clients.
-fn pay_for(piece: &Piece, is_of_snapshot: bool, env: &mut Network) -> Time {
-    if is_of_snapshot && piece.offset > env.limits.copy_batch_bytes as u64 {
-        env.load.throttle.spend_urgently(env.cx.now, piece.len())
+/// Only the passes over live nodes give way to clients. A snapshot is either short, and then puts a member back to work for less than
+/// sending it the log would have cost, or else its passes have stopped shrinking. A piece that is sent to a voter `brings_relief`.
+fn pay_for(piece: &Piece, is_of_snapshot: bool, brings_relief: bool, env: &mut Network) -> Time {
+    let (throttle, now) = (&mut env.load.throttle, env.cx.now);
+    if is_of_snapshot {
+        throttle.spend_urgently(now, piece.len())
+    } else if brings_relief {
+        throttle.spend_on_relief(now, piece.len())
     } else {
-        env.load.throttle.spend(env.cx.now, piece.len())
+        throttle.spend(now, piece.len())
     }
 }
 

@@ -23,8 +23,8 @@ use crate::{Index, MachineId, Moment, Time, transfer};
 const LONGEST_SAVING: Duration = Duration::from_secs(30);
 /// Bounds the work of one poll, when most nodes are unchanged or tiny.
 const NODES_PER_POLL: usize = 256;
-/// A stream asks the disk for so many nodes before their turn, and for so many bytes of records.
-const READ_AHEAD: (usize, usize) = (64, 4 << 20);
+/// A stream asks the disk for at most so many nodes before their turn.
+const READ_AHEAD: usize = 64;
 
 /// The streams that a replica is sending, at most one to each member.
 #[derive(Default)]
@@ -144,8 +144,13 @@ impl Snapshots {
                 env.wake_at(send_at);
                 return true;
             }
+            // It goes out of turn, only so that its receiver does not give it up.
+            if !stream.is_snapshot() && env.now < env.load.throttle.free_at(env.now) {
+                stream.writer.sender.shrink();
+            }
             for piece in stream.writer.sender.poll_pieces(env.now) {
-                let paid_at = pay_for(&piece, stream.is_snapshot(), env);
+                let is_voter = core.consensus.membership().voters.contains(&member);
+                let paid_at = pay_for(&piece, stream.is_snapshot(), is_voter, env);
                 stream.send_at =
                     if stream.is_snapshot() { paid_at } else { paid_at.max(env.now + LONGEST_PAUSE) };
                 core.send(
@@ -345,11 +350,12 @@ impl Writer {
         }
     }
 
+    /// Asks for no more than the stream has room for. Other pages would be dropped before their turn, and read again.
     fn read_ahead<'a>(&self, coming: impl Iterator<Item = &'a Node>, storage: &mut Storage) {
         let changed = coming.take(NODES_PER_POLL / 2).filter(|node| node.changed_at > self.since);
-        let (pages, mut bytes) = (&mut storage.pages, 0);
-        for (node, leaf) in changed.take(READ_AHEAD.0).filter_map(|node| Some((node, node.leaf()?))) {
-            if node.ext.past.has_layers() && bytes < READ_AHEAD.1 {
+        let (pages, room, mut bytes) = (&mut storage.pages, self.sender.room_bytes(), 0);
+        for (node, leaf) in changed.take(READ_AHEAD).filter_map(|node| Some((node, node.leaf()?))) {
+            if node.ext.past.has_layers() && bytes < room {
                 _ = pages.request_in_background(node.pages_with_past());
                 bytes += node.bytes();
                 continue;
@@ -366,7 +372,7 @@ impl Writer {
                 None => pages.request_in_background(leaf.pages()),
             };
             bytes += leaf.size().bytes;
-            if bytes >= READ_AHEAD.1 {
+            if bytes >= room {
                 break;
             }
         }
