@@ -90,8 +90,20 @@ impl Load {
 
     /// Offers `rate` operations a second for `span`. Those that are still in flight count in the next report.
     pub fn offer(&mut self, world: &mut World, rate: u32, span: Duration) -> Result<Report, Violation> {
+        self.offer_while(world, rate, span, |_| Ok(()))
+    }
+
+    /// Does the same, and calls `meddle` before each operation.
+    pub fn offer_while(
+        &mut self,
+        world: &mut World,
+        rate: u32,
+        span: Duration,
+        mut meddle: impl FnMut(&mut World) -> Result<(), Violation>,
+    ) -> Result<Report, Violation> {
         let (began, before) = (world.now(), counters(world));
         for sent in 1..=(span.as_secs_f64() * f64::from(rate)) as u32 {
+            meddle(world)?;
             let client = self.clients[self.rng.usize(..self.clients.len())];
             world.submit(client, self.next_op(), TIMEOUT);
             world.run_for(began + Duration::from_secs(1) * sent / rate - world.now())?;

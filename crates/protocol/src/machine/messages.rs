@@ -164,7 +164,10 @@ impl Machine {
                 env.send(from, Message::TimeIs { asker, asked_at, answered_at })
             }
             Message::Evicted => env.identity.twins.note(from, env.now),
-            Message::Heartbeat(standings) => self.replicas.handle_pulse(from, standings, env),
+            Message::Heartbeat(standings) => {
+                standings.iter().for_each(|standing| env.health.handle_standing(from, standing));
+                self.replicas.handle_pulse(from, standings, env)
+            }
             Message::MachineHeartbeat(vitals) => {
                 env.net.load.session_memory.handle_report(from, vitals.ext.session_bytes, env.now);
                 // Waking costs most with cold caches, so crowded mates fall into step, and hear each other just after their ticks.

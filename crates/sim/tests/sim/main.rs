@@ -27,6 +27,7 @@ mod lost_electors;
 mod merges;
 mod moving_ranges;
 mod no_operator;
+mod noisy_hosts;
 mod offload;
 mod old_copies;
 mod old_reads;

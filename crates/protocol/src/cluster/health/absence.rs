@@ -3,6 +3,9 @@
 //! After a pause or a cut, its peers hold the silence against it, and its catching up looks like a slow disk or a shortage of processor
 //! time. So a conviction just after a return only *holds* it back until it has settled, and is neither a [term](super::probation) nor a
 //! relapse. It serves a term if it is still accused after that, or makes a habit of being away.
+//!
+//! While its peers are congested, the machine is their only relief. Its hold then ends as soon as nobody accuses it, and it serves
+//! each group that it has caught up in.
 
 use std::time::Duration;
 
@@ -20,6 +23,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Absence {
     settles_at: Time,
+    /// It has been convicted since it returned.
+    was_held: bool,
     is_held: bool,
     /// When its latest holds began, oldest first.
     holds: [Option<Time>; FORGIVEN],
@@ -34,14 +39,15 @@ impl Absence {
     }
 
     /// Returns whether a hold has just ended.
-    pub fn tick(&mut self, now: Time, is_catching_up: bool) -> bool {
+    pub fn tick(&mut self, now: Time, is_catching_up: bool, is_needed: bool) -> bool {
         if now - std::mem::replace(&mut self.ticked_at, now) >= PAUSE {
             self.resumed_at = Some(now);
         }
         if is_catching_up && self.is_settling(now) {
             self.settles_at = now + SETTLING;
         }
-        !self.is_settling(now) && std::mem::take(&mut self.is_held)
+        self.was_held &= self.is_settling(now);
+        (is_needed || !self.is_settling(now)) && std::mem::take(&mut self.is_held)
     }
 
     pub fn is_settling(&self, now: Time) -> bool {
@@ -55,10 +61,11 @@ impl Absence {
 
     /// Holds back a machine that is convicted while it settles. Returns false if that has happened too often.
     pub fn hold(&mut self, now: Time) -> bool {
-        if !self.is_held && self.holds[0].is_none_or(|at| now - at >= HABIT_SPAN) {
+        if !self.was_held && self.holds[0].is_none_or(|at| now - at >= HABIT_SPAN) {
             self.holds.rotate_left(1);
-            (self.holds[FORGIVEN - 1], self.is_held) = (Some(now), true);
+            (self.holds[FORGIVEN - 1], self.was_held) = (Some(now), true);
         }
+        self.is_held = self.was_held;
         self.is_held
     }
 
@@ -73,7 +80,7 @@ fn a_hold_lasts_for_as_long_as_the_catching_up_and_a_little_longer() {
     let (mut absence, at) = (Absence::default(), |seconds| Time::ZERO + Duration::from_secs(seconds));
     absence.handle_return(at(10));
     assert!(absence.hold(at(10)));
-    (10..=100).for_each(|second| assert!(!absence.tick(at(second), true)));
+    (10..=100).for_each(|second| assert!(!absence.tick(at(second), true, false)));
     assert_eq!(absence.remaining(at(100)), Some(SETTLING));
-    assert!(absence.tick(at(103), true), "falling behind later is no return");
+    assert!(absence.tick(at(103), true, false), "falling behind later is no return");
 }

@@ -8,6 +8,10 @@
 //! A machine that is busy is not slow. Its heartbeats wait for its own work, which a new leader would inherit. So while its
 //! thread is running for most of the time, it is excused for the delays that it has named.
 //!
+//! A hypervisor takes its share in stalls, and in spells that come to every host and are mostly over in seconds. A term would outlast
+//! them, and only send the leads to the next victim. So a peer is excused for stalls in proportion to the steal time that it reports.
+//! The [planner](crate::cluster::load::planner) moves its edges if the spell goes on, which takes no election.
+//!
 //! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
 //! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
 //! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core. Where many machines
@@ -20,7 +24,7 @@ use std::time::Duration;
 use super::clock_rate::ClockRate;
 use crate::cluster::lateness::QUIESCENT_SLOWDOWN;
 use crate::cluster::peers::Peers;
-use crate::message::heartbeat::{CpuUse, MachineHeartbeat, SelfReport};
+use crate::message::heartbeat::{CpuUse, MachineHeartbeat, ReplicaHeartbeat, SelfReport};
 use crate::{MachineId, Time};
 
 /// A peer is an *outlier* while its latency exceeds this many times the median of the others, plus a margin.
@@ -28,6 +32,8 @@ const LATENCY_FACTOR: u32 = 3;
 /// The margin is this much times the usual slowdown, since a crowded computer makes all timings erratic, or else the least.
 const MARGIN_PER_SLOWDOWN: Duration = Duration::from_millis(10);
 const LEAST_MARGIN: Duration = Duration::from_millis(20);
+/// A peer's latency may be so much longer for each hundredth of its time that is stolen.
+const STALL_PER_STEAL_PERCENT: Duration = Duration::from_millis(3);
 /// A peer is an outlier too while its slowdown is this many times the median, if it waits for this share of the time.
 const SLOWDOWN_FACTOR: f32 = 2.5;
 const HARMFUL_WAITING: f32 = 0.3;
@@ -103,6 +109,8 @@ struct Peer {
     unanswered_for: Duration,
     clock_rate: ClockRate,
     report: SelfReport,
+    steal_percent: u8,
+    is_congested: bool,
     /// For how long it has lately been an outlier.
     evidence: Duration,
     accuses_me: bool,
@@ -164,6 +172,19 @@ impl Judge {
         }
         let patience = if vitals.ext.is_quiescent { QUIESCENT_SLOWDOWN * ABSENCE } else { ABSENCE };
         vitals.echo.is_some() && now >= std::mem::replace(&mut peer.absent_at, now + patience)
+    }
+
+    /// Takes in what a heartbeat of one of `peer`'s replicas says of its machine.
+    pub fn handle_standing(&mut self, peer: MachineId, standing: &ReplicaHeartbeat) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            (peer.steal_percent, peer.is_congested) =
+                (standing.ext.steal_percent, standing.burden.is_congested);
+        }
+    }
+
+    /// Whether work queues at any peer.
+    pub fn has_congested_peer(&self) -> bool {
+        self.peers.values().any(|peer| peer.is_congested)
     }
 
     /// Drops all that was measured of `peer`.
@@ -237,7 +258,8 @@ impl Judge {
                     (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
                 let SelfReport { cpu, disk_delay, disk_stall, .. } = peer.report;
                 let turns = if cpu.running >= BUSY { TURNS_EXCUSED } else { 0 };
-                let limit = latency_limit(latency, slowdown) + turns * detector.longest_delay_of(id);
+                let stalls = STALL_PER_STEAL_PERCENT * peer.steal_percent.into();
+                let limit = latency_limit(latency, slowdown) + stalls + turns * detector.longest_delay_of(id);
                 if now < self.abstains_until {
                     disk_stall > limit + INEXCUSABLE_STALL
                 } else {

@@ -40,7 +40,7 @@ use crate::base::condition::{Condition, Symptom};
 use crate::cluster::peers::Peers;
 use crate::env::{Env, Network};
 use crate::message::Message;
-use crate::message::heartbeat::{Ballast, CpuUse, MachineHeartbeat, Segments, SelfReport};
+use crate::message::heartbeat::{Ballast, CpuUse, MachineHeartbeat, ReplicaHeartbeat, Segments, SelfReport};
 use crate::storage::WatermarkPlace;
 use crate::{Format, MachineId, Time};
 
@@ -184,6 +184,11 @@ impl Health {
         self.losses.weigh(peer, vitals.ext.segments);
     }
 
+    /// Takes in what a heartbeat of one of `peer`'s replicas says of its machine.
+    pub fn handle_standing(&mut self, peer: MachineId, standing: &ReplicaHeartbeat) {
+        self.judge.handle_standing(peer, standing);
+    }
+
     /// Forgets what was measured of an earlier process of `peer`. The time for which it was down is not held against it.
     pub fn handle_restart(&mut self, peer: MachineId) {
         self.judge.forget(peer);
@@ -197,7 +202,8 @@ impl Health {
         is_catching_up: bool,
         detector: &mut Peers,
     ) -> bool {
-        if self.absence.tick(now, is_catching_up) {
+        let is_needed = self.slowness.is_none() && self.judge.has_congested_peer();
+        if self.absence.tick(now, is_catching_up, is_needed) {
             // It would be given no lead for as long as it named the delays of its pause.
             detector.lateness.forget_delays();
         }

@@ -3,6 +3,9 @@
 //! A leader has three reasons for a transfer. It *escapes* when a member is in a better [`Condition`] than its own
 //! machine. It *goes home* to a member that the roster lists before it, which spreads the leaders over the machines, unless
 //! the group is busy. And a busy lead goes where the [planner](crate::cluster::load::planner) sends it.
+//!
+//! The planner needs seconds, and leaves alone machines that run late, as the survivors of a failure do. So a leader that *stands in* for
+//! a member that was away gives it the lead as soon as it has caught up, if that evens out their work.
 
 use std::time::Duration;
 
@@ -22,6 +25,11 @@ const TRANSFER_ROUND_TRIPS: u32 = 3;
 /// How long the roster's choice must have been ready before it gets the lead back, and how long a leader waits after an
 /// attempt that failed.
 const STEADY: Duration = Duration::from_secs(2);
+/// A stand-in waits only until the member would have heard of any accusation.
+const BRIEFLY: Duration = Duration::from_millis(200);
+/// A stand-in gives the lead back if its machine has more requests than the member's by so many times the group's. With one, the two
+/// would only change places.
+const STAND_IN_MARGIN: f32 = 1.25;
 
 /// A leader's state for deciding whether it should go on leading.
 pub struct LeaderTransfer {
@@ -32,11 +40,13 @@ pub struct LeaderTransfer {
     retry_at: Time,
     /// The member to which the lead should go home, and since when it has been ready for that.
     home: Option<(MachineId, Time)>,
+    /// The roster's first member has been away while this one led.
+    stands_in: bool,
 }
 
 impl LeaderTransfer {
     pub fn new(now: Time) -> LeaderTransfer {
-        LeaderTransfer { elected_at: now, give_up_at: now, retry_at: now, home: None }
+        LeaderTransfer { elected_at: now, give_up_at: now, retry_at: now, home: None, stands_in: false }
     }
 
     /// Whether the followers' pulses have had time to show the election.
@@ -86,13 +96,23 @@ impl LeaderTransfer {
     /// Returns the first member that the roster lists before this machine, once it has been ready for a while.
     fn home_due(&mut self, core: &Core, env: &Network) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();
-        let mut ahead = listed.take_while(|&member| member != env.me);
-        let is_busy =
-            env.load.loads.get(core.state.group()).is_some_and(|own| own.rate > env.limits.busy_rate());
-        let home = ahead.find(|&member| !is_busy && is_spare(member, core, env));
+        let mut ahead = listed.take_while(|&member| member != env.me).peekable();
+        self.stands_in |= ahead.peek().is_some_and(|&first| core.mates.live(first, env).is_none());
+        let rate = env.load.loads.get(core.state.group()).map_or(0.0, |own| own.rate);
+        let (home, steady) = if rate > env.limits.busy_rate() {
+            (ahead.next().filter(|&first| self.stands_in && would_relieve(first, rate, core, env)), BRIEFLY)
+        } else {
+            (ahead.find(|&member| is_spare(member, core, env)), STEADY)
+        };
         self.home = home.map(|home| self.home.filter(|&(same, _)| same == home).unwrap_or((home, env.now)));
-        self.home.filter(|&(_, since)| env.now - since >= STEADY).map(|(home, _)| home)
+        self.home.filter(|&(_, since)| env.now - since >= steady).map(|(home, _)| home)
     }
+}
+
+/// Whether `member` is ready to lead a group with this `rate`, and would then have less work than this machine has now.
+fn would_relieve(member: MachineId, rate: f32, core: &Core, env: &Network) -> bool {
+    let own = env.load.gauge.burden.rate;
+    ready(member, core, env).is_some_and(|standing| standing.burden.rate + STAND_IN_MARGIN * rate < own)
 }
 
 /// Returns the member in the best condition, if that is better than this machine's.
@@ -134,12 +154,18 @@ fn candidate<'a>(member: MachineId, core: &'a Core, env: &Network) -> Option<&'a
 
 /// Whether `member` may be given the lead although this machine could keep it: it is fit, and clients would hardly notice.
 fn is_spare(member: MachineId, core: &Core, env: &Network) -> bool {
-    let is_ready = |standing: &ReplicaHeartbeat| standing.condition == Condition::Fit && standing.is_prompt;
-    candidate(member, core, env).is_some_and(is_ready)
-        // Between machines that wait for cores, a transfer is slow and only adds to the overload.
-        && env.peers.slack_with(member) < CALM_SLACK
-        && core.consensus.is_near(member, core.consensus.last().index)
-        && is_majority_prompt(core, env)
+    // Between machines that wait for cores, a transfer is slow and only adds to the overload.
+    ready(member, core, env).is_some() && env.peers.slack_with(member) < CALM_SLACK
+}
+
+/// Returns the standing of a member that is fit, and would soon be elected.
+fn ready<'a>(member: MachineId, core: &'a Core, env: &Network) -> Option<&'a ReplicaHeartbeat> {
+    candidate(member, core, env).filter(|standing| {
+        standing.condition == Condition::Fit
+            && standing.is_prompt
+            && core.consensus.is_near(member, core.consensus.last().index)
+            && is_majority_prompt(core, env)
+    })
 }
 
 /// Whether an election, and the new leader's first entry, would find a majority that answers soon.
