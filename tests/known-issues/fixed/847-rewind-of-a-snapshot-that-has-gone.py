@@ -1,4 +1,4 @@
-"""A full disk drops a snapshot's history, and then gets a little room back. `rewind` must not say that the snapshot can be read."""
+"""A full disk drops a snapshot's history, gets room, and nearly fills again. `rewind` must not say that the snapshot can be read."""
 
 # passes
 
@@ -30,10 +30,14 @@ with Site("a") as site, contextlib.ExitStack() as mounts:
             while True:
                 other.write(bytes(MIB))
         site.until(lambda: "too old" in site.cli("count", "--snapshot", snapshot).stderr, "the history stayed")
-        for _ in range(20):
-            other.truncate(other.seek(0, os.SEEK_END) - 4 * MIB)
+        other.truncate(other.seek(0, os.SEEK_END) - 80 * MIB)
+        site.until(lambda: site.cli("put", "other-key", "v").returncode == 0, "the disk stayed full")
+        for _ in range(12):
+            other.write(bytes(4 * MIB))
+            # A node measures its disk as it writes.
+            site.cli("put", "other-key", "v")
             time.sleep(0.5)
-            rewind = site.cli("rewind", snapshot, "--yes")
+            rewind = site.cli("rewind", snapshot, "--to", "key.", "--yes")
             if "can still be read" in rewind.stderr:
                 break
     judge("too old" not in rewind.stderr, f"`rewind` said: {rewind.stderr}", "`rewind` said that the snapshot is too old")
