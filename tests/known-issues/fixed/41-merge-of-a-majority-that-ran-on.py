@@ -57,7 +57,8 @@ with Site() as site:
         insist("put", key, "last", at=old)
     insist("delete", "old-deleted", at=old)
     if "backup" in sys.argv:
-        insist("backup", f"{site.dir}/backup", at=old)
+        # The two cannot confirm the roster (bug 845). With a gap, it would not exit with 0.
+        insist("backup", f"{site.dir}/backup", "--partial", at=old)
     site.heal()
     for n, (address, groups) in enumerate(site.until(remains, "the members have no remains")):
         show(site.cli("remains", address, "--groups", groups, "--save", f"{site.dir}/saved{n}"))
