@@ -49,8 +49,6 @@ pub struct Network {
     pub has_news: bool,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub heartbeat_now: bool,
-    /// The pages that were last asked for are of no use until a read round has ended.
-    pub pages_await_round: bool,
     /// Some part, or some mate, needs the next tick at its usual time, even if the machine is otherwise quiescent.
     pub wants_tick: bool,
     /// The earliest time at which some part wants to be polled.

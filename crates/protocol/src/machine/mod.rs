@@ -223,7 +223,6 @@ impl Machine {
             errands: Vec::new(),
             petitions: LivenessReports::default(),
             has_news: true,
-            pages_await_round: false,
             heartbeat_now: true,
             wants_tick: true,
             wake: now,
@@ -520,11 +519,6 @@ impl Machine {
         self.env.load.cadence.next_round_at()
     }
 
-    /// Whether pages that have been read may wait until something else wakes the machine, which a follower's answer soon will.
-    pub fn may_defer_pages(&self) -> bool {
-        self.env.pages_await_round
-    }
-
     fn poll_everything(&mut self, effects: &mut Vec<Effect>) {
         self.env.has_news = false;
         self.reported_bytes.clear();
@@ -590,7 +584,6 @@ impl Machine {
     fn tick(&mut self) {
         let env = &mut self.env;
         env.heartbeat_now = true;
-        env.pages_await_round = false;
         env.peers.lateness.tick();
         let is_quiescent = self.beat.has_rested(env.now)
             && env.health.is_at_rest(env.now)

@@ -17,8 +17,6 @@ use crate::ops::records::tail::Tail;
 use crate::ops::records::{at_snapshot, changes, summary, sweep};
 use crate::state::GroupState;
 
-const MOST_ANTICIPATED_ROWS: u32 = 128;
-
 /// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
 pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query, &mut Core)) {
     let mut reads = reads.into_iter();
@@ -43,23 +41,6 @@ fn visit(query: &Query) -> Option<(&[u8], Visit)> {
         Ask::Op(Op::Scan(scan)) => Some((&scan.from, Visit::Read(scan.max_rows.max(1) as usize))),
         _ => None,
     }
-}
-
-/// Has the disk fetch what a short read will need while that waits for its round. Returns whether there is anything to fetch.
-pub fn anticipate(op: &Op, state: &mut GroupState, env: &mut Env) -> bool {
-    let is_short = match op {
-        Op::Scan(scan) => (1..=MOST_ANTICIPATED_ROWS).contains(&scan.max_rows),
-        _ => matches!(op, Op::Get { .. } | Op::Lookup { .. }),
-    };
-    let node = op.point().filter(|_| is_short).and_then(|point| state.nodes.serving(Level::LEAF, point));
-    if node.and_then(|node| node.leaf()).is_none_or(|leaf| leaf.image().is_some()) {
-        return false;
-    }
-    // The outcome is dropped, since nothing yet shows that this machine still leads.
-    let reads = env.storage.pages.excerpts.reads();
-    let outcome = read_op(op, true, state, env);
-    env.storage.pages.excerpts.keep_after(reads);
-    matches!(outcome, Err(Miss::Unread(_)))
 }
 
 /// Serves a read whose round has been confirmed.

@@ -346,7 +346,6 @@ impl Driver {
         } else {
             Some(Instant::now())
         };
-        events.dozes = matches!(&self.phase, Phase::Member(member) if member.may_defer_pages());
         clients.wait(events, due);
         if let Phase::Member(member) = &mut self.phase {
             events.take_ready().for_each(|event| member.handle_event(event));

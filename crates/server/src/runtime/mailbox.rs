@@ -19,8 +19,6 @@ const EVENTS_PER_TURN: usize = 256;
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
 const RUNG: u8 = 2;
-/// Asleep, and soon to be woken in any case.
-const DOZING: u8 = 3;
 
 /// Tells one thread to look in its mailboxes.
 pub struct Bell {
@@ -31,16 +29,14 @@ pub struct Bell {
 
 impl Bell {
     fn ring(&self) {
-        if matches!(self.state.swap(RUNG, Ordering::AcqRel), ASLEEP | DOZING) {
+        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
             self.waker.wake().expect("an eventfd can always be written");
         }
     }
 
     /// Returns whether the thread may sleep, which it may not if the bell has rung since it last woke.
-    fn begin_sleep(&self, dozes: bool) -> bool {
-        self.state
-            .compare_exchange(AWAKE, if dozes { DOZING } else { ASLEEP }, Ordering::AcqRel, Ordering::Acquire)
-            .is_ok()
+    fn begin_sleep(&self) -> bool {
+        self.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
     }
 
     /// Returns whether the bell has rung.
@@ -56,8 +52,6 @@ pub struct EventLoop {
     events: Events,
     /// Whether `events` have been handed out since the last sleep.
     are_events_taken: bool,
-    /// Whether [`Mailbox::post_gently`] leaves it asleep.
-    pub dozes: bool,
     bell: Arc<Bell>,
 }
 
@@ -66,13 +60,7 @@ impl EventLoop {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), BELL)?;
         let bell = Arc::new(Bell { state: AtomicU8::new(AWAKE), dismissed: AtomicBool::new(false), waker });
-        Ok(EventLoop {
-            poll,
-            events: Events::with_capacity(EVENTS_PER_TURN),
-            are_events_taken: true,
-            dozes: false,
-            bell,
-        })
+        Ok(EventLoop { poll, events: Events::with_capacity(EVENTS_PER_TURN), are_events_taken: true, bell })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -91,7 +79,7 @@ impl EventLoop {
 
     /// Sleeps until a socket is ready, the bell rings or the time is up.
     pub fn sleep(&mut self, timeout: Option<Duration>) {
-        let may_sleep = timeout != Some(Duration::ZERO) && self.bell.begin_sleep(self.dozes);
+        let may_sleep = timeout != Some(Duration::ZERO) && self.bell.begin_sleep();
         self.collect_events(if may_sleep { timeout } else { Some(Duration::ZERO) });
         self.bell.end_sleep();
     }
@@ -103,7 +91,7 @@ impl EventLoop {
             events.collect_events(timeout);
             return events.bell.end_sleep() | !events.events.is_empty();
         }
-        let is_rung = !loops.iter().all(|events| events.bell.begin_sleep(events.dozes));
+        let is_rung = !loops.iter().all(|events| events.bell.begin_sleep());
         let timeout = if is_rung { Some(Duration::ZERO) } else { timeout };
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         let mut watched: Vec<_> = loops
@@ -191,18 +179,6 @@ impl<T> Mailbox<T> {
         self.ring_after(|queue| queue.items.push_back(item));
     }
 
-    /// Does the same, but does not wake a thread that [dozes](EventLoop::dozes).
-    pub fn post_gently(&self, item: T) {
-        let mut queue = self.lock();
-        queue.items.push_back(item);
-        // The thread takes this lock after each sleep, so it will find the item.
-        if queue.bell.state.load(Ordering::Acquire) != DOZING {
-            let bell = queue.bell.clone();
-            drop(queue);
-            bell.ring();
-        }
-    }
-
     /// Leaves `batch` empty.
     pub fn post_all(&self, batch: &mut VecDeque<T>) {
         if !batch.is_empty() {
@@ -251,20 +227,6 @@ fn transfer<T>(from: &mut VecDeque<T>, to: &mut VecDeque<T>) {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_gentle_post_rings_unless_the_thread_dozes() {
-        let events = EventLoop::new().unwrap();
-        let mailbox = events.mailbox();
-        let rings = |dozes, post: fn(&Mailbox<()>, ())| {
-            assert!(events.bell.begin_sleep(dozes));
-            post(&mailbox, ());
-            events.bell.end_sleep()
-        };
-        assert!(rings(false, Mailbox::post_gently) && rings(true, Mailbox::post));
-        assert!(!rings(true, Mailbox::post_gently));
-        assert_eq!(mailbox.backlog(), 3);
-    }
 
     /// Each side posts only after it has been posted to, so one lost wake-up would stop both for good.
     #[test]

@@ -105,11 +105,8 @@ impl Member {
         let options =
             rightlink_disk::Options { constant_files, commit_turns: node.commit_turns.clone(), ..marks };
         let to_driver = driver.clone();
-        let (disk, recovered) = Disk::open(data_folder, options, move |event| match event {
-            Ok(page @ (DiskEvent::Read(..) | DiskEvent::Parts(..) | DiskEvent::Excerpts(..))) => {
-                to_driver.post_gently(Notice::Disk(page))
-            }
-            _ => to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk)),
+        let (disk, recovered) = Disk::open(data_folder, options, move |event| {
+            to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
         })?;
         if recovered.damaged {
             tracing::warn!(
@@ -466,10 +463,6 @@ impl Member {
     /// Returns the roster of the cluster that a fork has told the machine to enter.
     pub fn next_roster(&self) -> Option<&Roster> {
         self.machine.next_roster()
-    }
-
-    pub fn may_defer_pages(&self) -> bool {
-        self.machine.may_defer_pages()
     }
 
     pub fn is_removed(&self) -> bool {

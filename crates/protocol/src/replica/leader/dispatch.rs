@@ -43,12 +43,6 @@ impl Leader {
             {
                 self.park(query, env)
             }
-            Ask::Op(op) if self.rounds.has_few_reads() => {
-                if serve::anticipate(op, &mut core.state, env) && self.cold.is_empty() {
-                    env.pages_await_round = true;
-                }
-                self.rounds.push(query)
-            }
             Ask::Op(_) | Ask::CheckReceipt(_) => self.rounds.push(query),
             Ask::Presenting(_) | Ask::PresentingSome(..) | Ask::PresentingTable(_) => {
                 unreachable!("it was unpacked when it arrived")

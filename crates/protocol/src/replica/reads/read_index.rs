@@ -18,7 +18,6 @@ use crate::{Index, MachineId, Term, Time};
 
 /// The longest that a confirmation waits for the acknowledgment of entries, with which it then shares a packet.
 const PIGGYBACK_WAIT: Duration = Duration::from_millis(2);
-const FEW_READS: usize = 4;
 
 /// The leader's half.
 #[derive(Default)]
@@ -40,11 +39,6 @@ impl ReadIndex {
 
     pub fn has_ended(&self, round: Round) -> bool {
         round <= self.latest() && self.queue.rounds().next().is_none_or(|(oldest, _)| round < oldest)
-    }
-
-    /// Whether so few reads wait that each costs the machine a wake-up of its own.
-    pub fn has_few_reads(&self) -> bool {
-        self.queue.len() < FEW_READS
     }
 
     pub fn is_full(&self) -> bool {

@@ -25,10 +25,6 @@ impl<T> ReadQueue<T> {
         ReadQueue { latest, next: Vec::new(), begun: VecDeque::new(), waiting: 0, is_demanded: false }
     }
 
-    pub fn len(&self) -> usize {
-        self.waiting
-    }
-
     pub fn is_empty(&self) -> bool {
         self.waiting == 0
     }
