@@ -1,18 +1,25 @@
 # Bug 800: lookups of parcels with large scans collapse
 
-Status: open. The repeated reads are gone, and the flood is served if cores are free. It still collapses on crowded ones.
+Status: fixed.
 
 **Found by** an independent test at the limits.
 
 **How it showed.** For parcels with 64 cold scans of 60 KB, two callers of `where` got 29 answers a second, and 200 got none.
 
-**Cause.** Each page read all its candidates, although it holds four of them. The searches of 200 lookups then outlasted their time.
+**Causes.**
 
-**Fix.** A lookup reads its candidates in order, as many at a time as are likely to fit, and ends the page when the next would not (`machine/parcels/lookup.rs`). The first batch goes by the sizes that the machine has lately seen, so small scans are still read in one step.
+1. Each page read all its candidates, although it holds four of them.
+2. Nothing held lookups back ([bug 680](680-flood-of-lookups-by-parcel.md)), so on crowded cores their searches outlasted their time.
+3. A lookup's sixteenth page competed with new lookups' first ones, and its refusal wasted the other fifteen.
+4. A read whose page had come joined the end of its leader's queue again. The disk outran the answers, so most pages were dropped unused and read again.
 
-**Cost.** A lookup of many small scans takes a further step just after its machine has started or has read a large one. A flood of lookups is still not shed, which is bug 680, and `known_680_a_flood_of_lookups_is_shed_and_spares_the_scanners` shows that.
+**Fixes.**
 
-**Test.** `a_lookup_of_large_scans_reads_each_about_once` in `machine/races/index_pace.rs`.
+1. A lookup reads its candidates in order, as many at a time as are likely to fit, and ends the page when the next would not (`machine/parcels/lookup.rs`). The first batch goes by the sizes that the machine has lately seen, so small scans are still read in one step.
+2. Lookups have [windows and queues](../a-flood-of-lookups.md#the-second-attempt).
+3. A later page goes ahead of its own caller's first pages, at the client and at the machine.
+4. Reads take their turns before they go to the disk, and are answered as soon as their pages come (`replica/overload/read_backlog.rs`).
 
-**Case** of what is left: `tests/known-issues/800-lookups-of-large-scans-collapse.py`. It missed in the runs in which two callers got 21 answers a second or more: 200 callers then got 43, and 600 got 101, with no failure. In one more run, 200 got 28 and 61 calls failed. The original script agreed, with 79 and 146, where `d796e2ab` gave none.
-When it shared its three cores with three other cases, two callers got 6.6 answers a second, and 200 got 0.1.
+**Cost.** A lookup of many small scans takes a further step just after its machine has started or has read a large one. A replica has the disk read for about 4 MiB of large answers at a time, so a caller's cached read can wait behind its cold ones.
+
+**Tests.** `ten_times_the_peak_of_lookups_of_large_scans_serves_as_many_whole_answers` in `crates/sim/tests/sim/parcel_floods.rs` counts the goodput. `a_lookup_of_large_scans_reads_each_about_once` in `machine/races/index_pace.rs` and `a_burst_of_cold_large_reads_reads_each_page_about_once` in `machine/races/memory.rs` count the reads.

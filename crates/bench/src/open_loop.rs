@@ -9,8 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::Time;
-use rightlink_protocol::client::{Queues, Room, Turn};
+use rightlink_protocol::client::{Flow, Queues, Room, Turn};
 use rightlink_tree::{GroupId, Point};
+use rightlink_wire::Op;
 use slab::Slab;
 
 use crate::driver::{Cause, Completion, Driver, Failed, Ticket};
@@ -269,8 +270,12 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
     fn send_if_in_its_group(&mut self, job: Job, now: Duration) {
         let Seat { scanner, client } = self.seats[job.seat];
         let task = self.workload.task(&scanner, job.pending);
-        let point = task.op.point().filter(|_| self.pace.is_pipelined);
-        let group = if let Some(Point::At(key)) = point { self.driver.group_of(client, key) } else { None };
+        let group = match (&task.op, task.op.point()) {
+            _ if !self.pace.is_pipelined => None,
+            (Op::Where(_), _) => Some(Flow::PARCELS),
+            (_, Some(Point::At(key))) => self.driver.group_of(client, key),
+            _ => None,
+        };
         if group == job.group {
             return self.send(job, task, now);
         }

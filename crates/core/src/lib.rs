@@ -25,7 +25,7 @@ pub use self::base::format::{Format, Unserved};
 pub use self::base::ids::{ClientId, ClusterId, Index, MachineId, PartyId, Start, Term, proxy_id};
 pub use self::base::limits::{Limits, MODEST_REQUESTS};
 pub use self::base::moment::{Moment, Moments};
-pub use self::base::overload::fair_queue::FairQueue;
+pub use self::base::overload::fair_queue::{FairQueue, Queued};
 pub use self::base::overload::request_queue::RequestQueue;
 pub use self::base::overload::value_budget::{VALUE_BUDGET_BYTES, large_value_bytes, largest_share};
 pub use self::base::time::Time;

@@ -1,5 +1,7 @@
 //! What a machine answers.
 
+use std::time::Duration;
+
 use rightlink_tree::{Fences, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +26,7 @@ pub struct Response {
     pub on_probation: bool,
     /// The request was refused because this machine's own queue is full, whatever its key.
     pub queue_is_full: bool,
-    /// With a success, how long requests wait in that queue, and at most in the socket before it.
+    /// With a success, how long requests wait in the machine's queues, and at most in the socket before them.
     pub queue_millis: u16,
     /// Comes with a success that a group has served.
     pub receipt: Option<Receipt>,
@@ -36,6 +38,12 @@ pub struct Response {
 impl Response {
     pub fn reading(&self) -> Option<Reading> {
         self.stamp.map(|stamp| Reading { stamp, run: self.run })
+    }
+
+    /// Adds the wait in one more queue to [`Response::queue_millis`].
+    #[inline]
+    pub fn add_wait(&mut self, wait: Duration) {
+        self.queue_millis = self.queue_millis.saturating_add(wait.as_millis().try_into().unwrap_or(u16::MAX));
     }
 
     /// A response that took no search and teaches nothing.

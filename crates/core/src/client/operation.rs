@@ -160,7 +160,7 @@ pub struct Operation<T> {
     pub is_patient: bool,
     pub appointment: Option<Entry>,
     pub charge: Charge,
-    /// Only a caller's operation on a key has these.
+    /// Only a caller's operation on a key or a parcel has these.
     pub flow: Option<Flow>,
     pub place: Option<Place>,
     /// It counts among the [stuck](super::stuck) operations.

@@ -24,7 +24,8 @@ use rightlink_wire::{FailureKind, Op, Outcome, Request};
 
 use super::agenda::Slot;
 use super::connections::Peer;
-use super::operation::{Operation, Purpose};
+use super::flow::Flow;
+use super::operation::{Attempt, Operation, Purpose};
 use super::{Cause, Effect, Error, Router};
 use crate::Time;
 
@@ -60,7 +61,7 @@ impl<T> Router<T> {
 
     /// Sends a probe on behalf of an operation that waits for `suspect`, unless one like it has just been sent.
     pub(super) fn probe_for(&mut self, now: Time, slot: Slot, suspect: Peer) {
-        if self.connections.awaits_word_of_proxy(suspect) {
+        if self.connections.awaits_word_of_proxy(suspect) || self.operations[slot.0].op.point().is_none() {
             return;
         }
         let probe = Probe { suspect, group: self.group_led_by(suspect, slot) };
@@ -134,15 +135,17 @@ impl<T> Router<T> {
     /// Whether the operation should wait for its latest attempt, and not make another.
     pub(super) fn expects_answer(&self, now: Time, slot: Slot) -> bool {
         let operation = &self.operations[slot.0];
-        let Some(peer) =
-            operation.awaited().filter(|attempt| attempt.is_live(now)).map(|attempt| attempt.peer)
+        let Some(&Attempt { peer, sent, .. }) = operation.awaited().filter(|attempt| attempt.is_live(now))
         else {
             return false;
         };
         if self.connections.is_open(peer) {
             return true;
         }
-        self.can_be_probed_for(slot)
+        // No probe can ask about a lookup by parcel. To repeat one that is no slower than the last would only add to an overload.
+        let is_usual =
+            |flow: Flow| flow.is_for_parcels() && now - sent < 2 * self.admission.windows.delay(flow);
+        (self.can_be_probed_for(slot) || operation.flow.is_some_and(is_usual))
             && self.connections.is_reachable(peer)
             && (self.group_led_by(peer, slot).is_some() || !self.connections.is_bypassed(now, peer))
     }

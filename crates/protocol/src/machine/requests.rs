@@ -238,6 +238,7 @@ impl Machine {
                     self.env.replies.push((client, response));
                 }
                 Owner::Lookup(id, search, _) => {
+                    self.parcels.time_search(id, &finished, self.env.now);
                     let is_cut_off = matches!(finished.outcome, Outcome::Failed(_))
                         && self.replicas.may_be_cut_off(&self.env);
                     match self.parcels.end_if_fruitless(

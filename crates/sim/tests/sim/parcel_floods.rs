@@ -12,22 +12,25 @@ use rightlink_wire::{Op, Outcome, Where, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 const TIMEOUT: Duration = Duration::from_secs(5);
-const PARCELS: u32 = 200;
-const SCANS_A_PARCEL: u32 = 5;
 const SCANNERS_RATE: u32 = 300;
 
-/// The cores have time for about 500 lookups a second. They serve none of 6,000, and hold inserts up for seconds (bug 680).
-#[test]
-#[should_panic(expected = "the scanners suffered")]
-fn known_680_a_flood_of_lookups_is_shed_and_spares_the_scanners() {
-    flood_with_lookups().unwrap();
+/// The parcels that are looked up.
+#[derive(Clone, Copy)]
+struct Parcels {
+    count: u32,
+    scans_each: u32,
+    value_bytes: usize,
 }
 
-fn flood_with_lookups() -> Result<(), Violation> {
+const SMALL: Parcels = Parcels { count: 200, scans_each: 5, value_bytes: 6 };
+/// Each takes four pages, and few fit into the cache.
+const LARGE: Parcels = Parcels { count: 25, scans_each: 16, value_bytes: 60_000 };
+
+/// Bug 680. The cores have time for about 500 lookups a second. They served none of 6,000, and held inserts up for seconds.
+#[test]
+fn a_flood_of_lookups_is_shed_and_spares_the_scanners() -> Result<(), Violation> {
     for max_staleness in [Duration::ZERO, 100 * SECOND] {
-        let costs = Some(Costs { queue_limit: 65_536, ..Costs::on_cores(2) });
-        let setup = Setup { costs, ..Setup::default() };
-        let mut traffic = Traffic::new(setup, 8, max_staleness)?;
+        let mut traffic = Traffic::new(on_two_cores(), SMALL, 8, max_staleness)?;
         let [onset, flood] = [traffic.offer(6000, 6)?, traffic.offer(6000, 4)?];
         let [ebb, after] = [traffic.offer(50, 6)?, traffic.offer(50, 2)?];
         for report in [&onset, &flood, &ebb, &after] {
@@ -44,11 +47,53 @@ fn flood_with_lookups() -> Result<(), Violation> {
     Ok(())
 }
 
+/// Bug 800. A lookup that is refused at its third page has wasted two.
+#[test]
+fn ten_times_the_peak_of_lookups_of_large_scans_serves_as_many_whole_answers() -> Result<(), Violation> {
+    const PEAK: u32 = 65;
+    let mut traffic = Traffic::new(on_two_cores(), LARGE, 8, Duration::ZERO)?;
+    let peak = traffic.offer(PEAK, 4)?;
+    assert!(peak.failed == 0, "{peak:?}");
+    let [onset, flood] = [traffic.offer(10 * PEAK, 6)?, traffic.offer(10 * PEAK, 4)?];
+    assert!(flood.whole >= 4 * PEAK as usize * 9 / 10, "{flood:?}");
+    assert!(onset.scanners_failed + flood.scanners_failed == 0, "{onset:?} {flood:?}");
+    Ok(())
+}
+
+#[test]
+fn a_caller_that_looks_up_few_parcels_is_served_beside_a_flood_at_its_machine() -> Result<(), Violation> {
+    let mut traffic = Traffic::new(on_two_cores(), SMALL, 0, Duration::ZERO)?;
+    let entrance = || ClientKind::Smart(vec![traffic.world.machines()[0]]);
+    let [flooder, modest] = [entrance(), entrance()].map(|kind| traffic.world.add_client(kind));
+    let mut answers = Vec::new();
+    for nth in 0..8 * 5000 {
+        traffic.look_up(if nth % 250 == 0 { modest } else { flooder });
+        traffic.world.run_for(SECOND / 5000)?;
+        answers.extend(traffic.world.take_all_ended().into_iter().filter(|end| end.client == modest));
+    }
+    traffic.world.run_for(SECOND)?;
+    answers.extend(traffic.world.take_all_ended().into_iter().filter(|end| end.client == modest));
+    let slowest = answers.iter().map(|end| end.took).max();
+    assert!(answers.iter().all(|end| end.result.is_ok()) && slowest < Some(SECOND), "{slowest:?}");
+    // Some meet a gap while the index works off the first scans and spreads, and a real caller would ask again.
+    let whole = answers.iter().filter(|end| is_whole(end)).count();
+    assert!(answers.len() == 160 && whole >= 120, "{whole} of {}", answers.len());
+    Ok(())
+}
+
+fn on_two_cores() -> Setup {
+    Setup { costs: Some(Costs { queue_limit: 65_536, ..Costs::on_cores(2) }), ..Setup::default() }
+}
+
+fn is_whole(end: &Ended) -> bool {
+    matches!(&end.result, Ok(Outcome::Whereabouts(page)) if page.gap.is_none() && page.cursor.is_none())
+}
+
 /// Each search takes two round trips of 80 ms, with no queue anywhere. A window that took that for one would serve 50 a second.
 #[test]
 fn long_links_are_not_taken_for_an_overload() -> Result<(), Violation> {
     let setup = Setup { latency: Duration::from_millis(40), ..Setup::default() };
-    let mut traffic = Traffic::new(setup, 1, 100 * SECOND)?;
+    let mut traffic = Traffic::new(setup, SMALL, 1, 100 * SECOND)?;
     let [first, later] = [traffic.offer(500, 4)?, traffic.offer(500, 2)?];
     assert!(first.failed + later.failed == 0 && later.whole > 2 * 450, "{first:?} {later:?}");
     traffic.world.check_history()
@@ -57,6 +102,7 @@ fn long_links_are_not_taken_for_an_overload() -> Result<(), Violation> {
 /// Twelve machines with an index of a few parcels, and their clients.
 struct Traffic {
     world: World,
+    parcels: Parcels,
     scanner: ClientNo,
     trackers: Vec<ClientNo>,
     /// What each lookup has besides its parcel.
@@ -77,7 +123,12 @@ struct Report {
 }
 
 impl Traffic {
-    fn new(setup: Setup, trackers: usize, max_staleness: Duration) -> Result<Traffic, Violation> {
+    fn new(
+        setup: Setup,
+        parcels: Parcels,
+        trackers: usize,
+        max_staleness: Duration,
+    ) -> Result<Traffic, Violation> {
         let (settings, rng) =
             (Settings { leaf_records: 64, ..Settings::default() }, Rng::with_seed(setup.seed));
         let mut world = World::new(Setup { machines: 12, settings, ..setup });
@@ -86,8 +137,8 @@ impl Traffic {
         let mut add_client = || world.add_client(ClientKind::Smart(world.machines()));
         let (scanner, trackers) = (add_client(), (0..trackers).map(|_| add_client()).collect());
         let request = Where { max_staleness, ..Where::default() };
-        let mut traffic = Traffic { world, scanner, trackers, request, scans: 0, rng };
-        while traffic.scans < 2 * PARCELS * SCANS_A_PARCEL {
+        let mut traffic = Traffic { world, parcels, scanner, trackers, request, scans: 0, rng };
+        while traffic.scans < 2 * parcels.count * parcels.scans_each {
             traffic.offer(0, 1)?;
         }
         Ok(traffic)
@@ -98,7 +149,8 @@ impl Traffic {
         let (total, mut ended) = (rate + SCANNERS_RATE, Vec::new());
         for _ in 0..seconds * total {
             if self.rng.u32(..total) < rate {
-                self.look_up()
+                let tracker = self.trackers[self.rng.usize(..self.trackers.len())];
+                self.look_up(tracker)
             } else {
                 self.insert()
             }
@@ -109,6 +161,7 @@ impl Traffic {
                 {
                     self.request.known_terms = page.terms;
                 }
+                self.ask_for_next_page(&end);
                 ended.push(end);
             }
         }
@@ -116,29 +169,41 @@ impl Traffic {
         let (lookups, inserts): (Vec<_>, Vec<_>) =
             ended.iter().partition(|end| matches!(end.op, Op::Where(_)));
         let failed = Vec::from_iter(lookups.iter().filter(|end| end.result.is_err()));
-        let is_whole =
-            |end: &&&Ended| matches!(&end.result, Ok(Outcome::Whereabouts(page)) if page.gap.is_none());
         Ok(Report {
             scanners_failed: inserts.iter().filter(|end| end.result.is_err()).count(),
             scanners_p99: inserts.get(inserts.len() * 99 / 100).map_or(TIMEOUT, |end| end.took),
-            whole: lookups.iter().filter(is_whole).count(),
+            whole: lookups.iter().filter(|end| is_whole(end)).count(),
             failed: failed.len(),
             median_failure: failed.get(failed.len() / 2).map_or(Duration::ZERO, |end| end.took),
         })
     }
 
-    fn look_up(&mut self) {
-        let request = Where { parcel: parcel(self.rng.u32(..PARCELS)), ..self.request.clone() };
-        let tracker = self.trackers[self.rng.usize(..self.trackers.len())];
+    fn look_up(&mut self, tracker: ClientNo) {
+        let request = Where { parcel: parcel(self.rng.u32(..self.parcels.count)), ..self.request.clone() };
         self.world.submit(tracker, Op::Where(Box::new(request)), TIMEOUT);
+    }
+
+    /// A lookup is given up at a page that has a gap.
+    fn ask_for_next_page(&mut self, end: &Ended) {
+        if let (Op::Where(request), Ok(Outcome::Whereabouts(page))) = (&end.op, &end.result)
+            && let Some(cursor) = page.cursor.clone().filter(|_| page.gap.is_none())
+        {
+            let request = Where { cursor, proof: page.proof.clone(), ..(**request).clone() };
+            self.world.submit(end.client, Op::Where(Box::new(request)), TIMEOUT);
+        }
     }
 
     /// The first scans are those of the parcels that are looked up.
     fn insert(&mut self) {
         let (depot, micros) = (self.scans % 21, u64::from(self.scans));
-        let number = if self.scans < PARCELS * SCANS_A_PARCEL { self.scans % PARCELS } else { self.scans };
+        let Parcels { count, scans_each, value_bytes } = self.parcels;
+        let (number, bytes) = if self.scans < count * scans_each {
+            (self.scans % count, value_bytes)
+        } else {
+            (self.scans, SMALL.value_bytes)
+        };
         let key = [&depot.to_be_bytes()[..], &micros.to_be_bytes(), &parcel(number)].concat().into();
-        let write = Write::Put { key, value: "belt 4".into() };
+        let write = Write::Put { key, value: vec![4; bytes].into() };
         self.world.submit(self.scanner, Op::Write { id: None, write }, TIMEOUT);
         self.scans += 1;
     }

@@ -1,4 +1,4 @@
-//! The one queue in which clients' requests wait for a machine's thread.
+//! The queue in which clients' requests wait for a machine's thread, and lookups by parcel for their turn to read.
 //!
 //! Each caller has a *lane*, and the lanes take turns by the cost of their requests (deficit round robin). So a caller that asks for
 //! less than an even share of the machine's time waits for one turn, whatever the others send. A request is refused as it arrives,
@@ -36,20 +36,44 @@ const QUANTUM: isize = 16;
 /// A key was written on another core, so it is fetched this many requests ahead.
 const LOOK_AHEAD: usize = 8;
 
+/// What can wait in a [`FairQueue`].
+pub trait Queued {
+    /// Returns the id of the request, for a refusal.
+    fn id(&self) -> u64;
+    /// Returns whose lane it waits in, given the connection that brought it.
+    fn party(&self, client: ClientId) -> PartyId;
+    /// Returns for how long it can wait, unless it names no deadline.
+    fn time_left(&self, now: Time) -> Option<Duration>;
+    fn weight(&self) -> usize;
+
+    /// Whether it goes on with work that would otherwise be wasted. It then goes ahead of its own lane, and counts as having waited as long.
+    fn is_begun(&self) -> bool {
+        false
+    }
+
+    /// See [`FairQueue::value_bytes`].
+    fn value_bytes(&self) -> usize {
+        0
+    }
+
+    /// Begins to fetch the memory that serving it will need.
+    fn prefetch(&self) {}
+}
+
 /// See the [module](self).
-pub struct FairQueue {
+pub struct FairQueue<T = Request> {
     capacity: usize,
     len: usize,
     value_bytes: usize,
     /// None of these is empty between turns.
-    lanes: IndexMap<PartyId, Lane, FxBuildHasher>,
+    lanes: IndexMap<PartyId, Lane<T>, FxBuildHasher>,
     /// Each lane once. It is the turn of the first.
     round: VecDeque<PartyId>,
     refusals: Vec<(ClientId, Response)>,
 }
 
-struct Lane {
-    waiting: VecDeque<(Time, ClientId, Request)>,
+struct Lane<T> {
+    waiting: VecDeque<(Time, ClientId, T)>,
     /// How many have left it.
     served: u64,
     /// The weight that it may still take in this round.
@@ -64,9 +88,9 @@ struct Lane {
     spared: IndexMap<ClientId, VecDeque<u64>, FxBuildHasher>,
 }
 
-impl FairQueue {
+impl<T: Queued> FairQueue<T> {
     /// Makes a queue that is full with so many requests.
-    pub fn new(capacity: usize) -> FairQueue {
+    pub fn new(capacity: usize) -> FairQueue<T> {
         FairQueue {
             capacity,
             len: 0,
@@ -95,13 +119,13 @@ impl FairQueue {
     pub fn turn(
         &mut self,
         now: Time,
-        arrivals: &mut VecDeque<(ClientId, Request)>,
+        arrivals: &mut VecDeque<(ClientId, T)>,
         most: usize,
-        mut serve: impl FnMut(ClientId, Request, Duration),
+        mut serve: impl FnMut(ClientId, T, Duration),
     ) -> RequestQueue {
         if self.is_empty() && arrivals.len() <= most.min(self.capacity) {
             while let Some((client, request)) = arrivals.pop_front() {
-                arrivals.get(LOOK_AHEAD).inspect(|(_, request)| prefetch_key(request));
+                arrivals.get(LOOK_AHEAD).inspect(|(_, request)| request.prefetch());
                 serve(client, request, Duration::ZERO);
             }
             return RequestQueue::default();
@@ -116,10 +140,10 @@ impl FairQueue {
     }
 
     /// Returns whether any was refused for want of room.
-    fn take_in(&mut self, now: Time, arrivals: &mut VecDeque<(ClientId, Request)>, turn: usize) -> bool {
+    fn take_in(&mut self, now: Time, arrivals: &mut VecDeque<(ClientId, T)>, turn: usize) -> bool {
         let (mut last, mut is_full) = (None, false);
         for (client, request) in arrivals.drain(..) {
-            let party = client.party().with_caller(request.caller.and_then(|caller| caller.number));
+            let (party, time_left) = (request.party(client), request.time_left(now));
             let same = last.filter(|&(last, _)| last == party).map(|(_, index)| index);
             let index = same.unwrap_or_else(|| self.lane_of(party, now));
             last = Some((party, index));
@@ -127,19 +151,29 @@ impl FairQueue {
             let len = lane.waiting.len();
             // A lane keeps enough to fill its part of the next turns, however long those take.
             let is_shed =
-                lane.is_shed() && request.time_left.is_none() && len >= lane.fits && len * lanes >= 2 * turn;
+                lane.is_shed() && time_left.is_none() && len >= lane.fits && len * lanes >= 2 * turn;
             let spares = match self.len >= self.capacity && len * lanes >= self.capacity {
                 true => Some(MODEST_REQUESTS),
                 false => is_shed.then_some(PIPELINED_REQUESTS),
             };
-            if request.time_left.is_some_and(|left| !lane.waiting.is_empty() && left <= lane.wait(now)) {
-                self.refusals.push((client, Response::plain(request.id, RequestQueue::refusal_when_slow())));
+            if !request.is_begun()
+                && time_left.is_some_and(|left| !lane.waiting.is_empty() && left <= lane.wait(now))
+            {
+                self.refusals
+                    .push((client, Response::plain(request.id(), RequestQueue::refusal_when_slow())));
             } else if spares.is_some_and(|most| !lane.spare(client, most)) {
                 (lane.has_shed, is_full) = (true, true);
-                self.refusals.push((client, RequestQueue::response_when_full(request.id)));
+                self.refusals.push((client, RequestQueue::response_when_full(request.id())));
             } else {
-                self.value_bytes += large_value_bytes(&request.op);
-                lane.waiting.push_back((now, client, request));
+                self.value_bytes += request.value_bytes();
+                match request.is_begun() {
+                    true => lane.waiting.push_front((
+                        lane.waiting.front().map_or(now, |first| first.0),
+                        client,
+                        request,
+                    )),
+                    false => lane.waiting.push_back((now, client, request)),
+                }
                 self.len += 1;
             }
         }
@@ -154,12 +188,7 @@ impl FairQueue {
     }
 
     /// Returns the mean wait of the requests, taking for each that of the last one which its lane gave with it.
-    fn serve(
-        &mut self,
-        now: Time,
-        most: usize,
-        mut serve: impl FnMut(ClientId, Request, Duration),
-    ) -> Duration {
+    fn serve(&mut self, now: Time, most: usize, mut serve: impl FnMut(ClientId, T, Duration)) -> Duration {
         let (mut taken, mut waits) = (0, Duration::ZERO);
         while taken < most
             && let Some(party) = self.round.pop_front()
@@ -173,9 +202,9 @@ impl FairQueue {
                 && lane.credit > 0
                 && let Some((arrived, client, request)) = lane.waiting.pop_front()
             {
-                lane.waiting.get(LOOK_AHEAD).inspect(|(.., request)| prefetch_key(request));
-                lane.credit -= if is_alone { 0 } else { weigh(&request.op) as isize };
-                self.value_bytes -= large_value_bytes(&request.op);
+                lane.waiting.get(LOOK_AHEAD).inspect(|(.., request)| request.prefetch());
+                lane.credit -= if is_alone { 0 } else { request.weight() as isize };
+                self.value_bytes -= request.value_bytes();
                 (taken, waited) = (taken + 1, now - arrived);
                 serve(client, request, waited);
             }
@@ -194,8 +223,8 @@ impl FairQueue {
     }
 }
 
-impl Lane {
-    fn new(now: Time) -> Lane {
+impl<T> Lane<T> {
+    fn new(now: Time) -> Lane<T> {
         Lane {
             // Most lanes are a scanner's, with one request.
             waiting: VecDeque::with_capacity(1),
@@ -239,10 +268,36 @@ impl Lane {
     }
 }
 
-#[inline]
-fn prefetch_key(request: &Request) {
-    if let Some(Point::At(key)) = request.op.point() {
-        prefetch_bytes(key);
+impl Queued for Request {
+    fn id(&self) -> u64 {
+        self.id
+    }
+
+    #[inline]
+    fn party(&self, client: ClientId) -> PartyId {
+        client.party().with_caller(self.caller.and_then(|caller| caller.number))
+    }
+
+    #[inline]
+    fn time_left(&self, _: Time) -> Option<Duration> {
+        self.time_left
+    }
+
+    #[inline]
+    fn weight(&self) -> usize {
+        weigh(&self.op)
+    }
+
+    #[inline]
+    fn value_bytes(&self) -> usize {
+        large_value_bytes(&self.op)
+    }
+
+    #[inline]
+    fn prefetch(&self) {
+        if let Some(Point::At(key)) = self.op.point() {
+            prefetch_bytes(key);
+        }
     }
 }
 

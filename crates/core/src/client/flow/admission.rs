@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use rightlink_tree::{GroupId, Point};
 use rightlink_wire::{Failure, FailureKind, Op, Reason, words};
 
+use super::best_pace::BestPace;
 use super::window::{SILENT_DOUBLING, Windows};
 use super::{Feedback, Flow, Lane, Queues, Room, Turn};
 use crate::Time;
@@ -30,6 +31,8 @@ pub struct Admission<T> {
     /// Those of the lanes that are not idle.
     queues: BTreeMap<Lane, Queues<Call<T>>>,
     waiting: usize,
+    /// That of all lanes together, which none of them can exceed.
+    best_pace: BestPace,
     /// See [`Router::in_lanes`].
     pub lane_of: fn(&T) -> Lane,
 }
@@ -40,6 +43,7 @@ impl<T> Default for Admission<T> {
             windows: Windows::default(),
             queues: BTreeMap::new(),
             waiting: 0,
+            best_pace: BestPace::default(),
             lane_of: |_| Lane::default(),
         }
     }
@@ -73,9 +77,12 @@ impl<T> Router<T> {
     pub(in crate::client) fn offer(&mut self, now: Time, arrived: Time, call: Call<T>) {
         let Some(flow) = self.flow_of(&call) else { return self.start(now, arrived, None, call) };
         let Room { places, needs } = self.room(now, flow);
-        if places == 0 || (!needs.is_zero() && now + needs >= *call.deadlines.end()) {
+        // To refuse a lookup's later page would waste those before it. It takes a place all the same, so no other begins instead.
+        let is_begun = matches!(&call.op, Op::Where(request) if !request.cursor.is_empty());
+        if !is_begun && (places == 0 || (!needs.is_zero() && now + needs >= *call.deadlines.end())) {
             self.admission.waiting += 1;
-            let queues = self.admission.queues.entry(flow.lane).or_default();
+            let Admission { queues, best_pace, .. } = &mut self.admission;
+            let queues = queues.entry(flow.lane).or_insert_with(|| Queues::after(best_pace.clone()));
             return queues.push(flow.group, arrived, call.waits_until, call);
         }
         if let Some(queues) = self.admission.queues.get_mut(&flow.lane) {
@@ -85,7 +92,11 @@ impl<T> Router<T> {
     }
 
     fn flow_of(&self, call: &Call<T>) -> Option<Flow> {
-        Some(Flow { lane: (self.admission.lane_of)(&call.tag), group: self.group_of(call.op.point()?) })
+        let group = match &call.op {
+            Op::Where(request) if !request.parcel.is_empty() => Some(Flow::PARCELS),
+            op => self.group_of(op.point()?),
+        };
+        Some(Flow { lane: (self.admission.lane_of)(&call.tag), group })
     }
 
     fn start(&mut self, now: Time, arrived: Time, flow: Option<Flow>, call: Call<T>) {
@@ -161,6 +172,9 @@ impl<T> Router<T> {
 
     /// Tells the flow's queue that an operation which has had its turn is over.
     pub(in crate::client) fn count_end(&mut self, now: Time, flow: Flow, is_served: bool) {
+        if is_served {
+            self.admission.best_pace.handle_served(now);
+        }
         match self.admission.queues.get_mut(&flow.lane) {
             Some(queues) if is_served => queues.handle_served(now, flow.group),
             Some(queues) => queues.handle_unserved(flow.group),

@@ -55,6 +55,11 @@ impl Forecast {
         true
     }
 
+    /// Whether the last step added more than it served.
+    pub fn is_growing(&self) -> bool {
+        self.last_step.is_some_and(|(growth, pace)| growth > pace)
+    }
+
     /// Returns how long it has been overflowing, if it is.
     pub fn overflow(&self, now: Time) -> Option<Duration> {
         (now < self.overflow.1).then(|| now - self.overflow.0)

@@ -8,10 +8,12 @@
 //! | `window` | how many of a flow's operations may be in flight |
 //! | `queues` | which waiting operation goes next, and which are refused unsent |
 //! | `forecast` | whether what waits can be served in time |
+//! | `best_pace` | whether far more waits than a fault could have left |
 //! | `line` | nothing: it holds one queue's operations, and finds those that have expired |
 //! | `admission` | nothing: it puts the windows and queues in front of the router |
 
 mod admission;
+mod best_pace;
 mod forecast;
 mod line;
 mod queues;
@@ -41,7 +43,8 @@ pub struct Lane {
 impl Lane {
     /// Returns how many places an operation takes in a window.
     fn weigh(self, op: &Op) -> usize {
-        if self.counts_bytes { weigh(op) } else { 1 }
+        // A lookup by parcel weighs as much as its largest answer, and nearly all have a few scans.
+        if self.counts_bytes && !matches!(op, Op::Where(_)) { weigh(op) } else { 1 }
     }
 }
 
@@ -56,6 +59,15 @@ pub struct Flow {
     pub lane: Lane,
     /// `None` for the keys to which the client has no route, as for all behind a proxy.
     pub group: Option<GroupId>,
+}
+
+impl Flow {
+    /// Stands for the group of lookups by parcel. They read from any number of groups, and wait in a queue of their own at a machine.
+    pub const PARCELS: GroupId = GroupId(u32::MAX);
+
+    pub(super) fn is_for_parcels(self) -> bool {
+        self.group == Some(Flow::PARCELS)
+    }
 }
 
 /// What a flow's window can take.

@@ -1,14 +1,15 @@
 //! One caller's operations that wait for room in their windows: which goes next, and which are refused unsent.
 //!
-//! For its first seconds an overload looks just like a failover or a cold start, in which nothing may be refused. So a
-//! [forecast](super::forecast) changes only the order, and it takes a missed deadline to refuse anything early.
+//! At first an overload looks just like a failover or a cold start, in which nothing may be refused. So a [forecast](super::forecast)
+//! changes only the order. To refuse anything early takes proof: a missed deadline, or queues that keep growing although they hold
+//! twice what the caller's [best pace](super::best_pace) serves in time.
 //!
 //! | When | A queue |
 //! |---|---|
 //! | It can be served in time | Sends the oldest first, which keeps the longest wait shortest |
 //! | It *overflows*: it cannot | Sends the newest first, so that what is served stays quick (adaptive LIFO) |
 //! | Several have overflowed, and the caller's total overflows too | Sends nothing stale, which would take a fresh operation's time somewhere else |
-//! | It has overflowed, and the caller has lost an operation to an overflow | *Sheds*: refuses what is stale (controlled delay) |
+//! | It has overflowed, and the caller has that proof | *Sheds*: refuses what is stale (controlled delay) |
 //!
 //! A caller that replaces each refused operation would be shed for ever. So stale operations are refused in rounds, and a
 //! round comes only if the number of unfinished ones has changed since just after the last.
@@ -20,6 +21,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 
 use super::Room;
+use super::best_pace::BestPace;
 use super::forecast::{Counts, Forecast};
 use super::line::{Line, Waiting};
 use crate::Time;
@@ -28,6 +30,8 @@ use crate::Time;
 const STALE: Duration = Duration::from_millis(20);
 /// A shorter overflow than this may be a failover's first moments, and leaves no mark.
 const BRIEF: Duration = Duration::from_millis(100);
+/// Growth that has ended sooner than this may have been a burst.
+const LASTING: Duration = Duration::from_secs(1);
 /// Shedding ends when it has refused nothing for this long.
 const CALM: Duration = Duration::from_secs(1);
 /// An overload can leave millions to refuse at once. A queue refuses so many in one call, so that answers do not wait.
@@ -40,6 +44,7 @@ pub struct Queues<W> {
     queues: BTreeMap<Option<GroupId>, Queue<W>>,
     /// That of all the caller's operations together.
     forecast: Forecast,
+    best_pace: BestPace,
     shedding: Shedding,
     /// When the oldest of them arrived, as of the last turns.
     oldest: Time,
@@ -71,17 +76,23 @@ pub enum Turn {
 
 impl<W> Default for Queues<W> {
     fn default() -> Queues<W> {
-        Queues {
-            queues: BTreeMap::new(),
-            forecast: Forecast::default(),
-            shedding: Shedding::default(),
-            oldest: Time::NEVER,
-        }
+        Queues::after(BestPace::default())
     }
 }
 
 impl<W> Queues<W> {
-    /// Whether nothing waits, and nothing is remembered. Until that changes, only [`Queues::push`] has any effect.
+    /// Makes the queues of a caller that has been served before.
+    pub(super) fn after(best_pace: BestPace) -> Queues<W> {
+        Queues {
+            queues: BTreeMap::new(),
+            forecast: Forecast::default(),
+            best_pace,
+            shedding: Shedding::default(),
+            oldest: Time::NEVER,
+        }
+    }
+
+    /// Whether nothing waits, and nothing is remembered but the best pace.
     pub fn is_idle(&self) -> bool {
         self.queues.is_empty()
     }
@@ -128,6 +139,7 @@ impl<W> Queues<W> {
     }
 
     pub fn handle_served(&mut self, now: Time, group: Option<GroupId>) {
+        self.best_pace.handle_served(now);
         if self.is_idle() {
             return;
         }
@@ -137,9 +149,22 @@ impl<W> Queues<W> {
             queue.has_overflowed |= queue.forecast.overflow(now) >= Some(BRIEF);
         }
         // Only its growth counts here. What waits in a long queue that has stopped growing is owed its turn.
-        if self.forecast.handle_served(now, 0, self.oldest, Duration::MAX) && now < self.shedding.until {
-            self.shedding.handle_step(now, self.forecast.counts);
+        if self.forecast.handle_served(now, 0, self.oldest, Duration::MAX) {
+            if self.is_hopeless(now) {
+                self.shedding.until = now + CALM;
+            }
+            if now < self.shedding.until {
+                self.shedding.handle_step(now, self.forecast.counts);
+            }
         }
+    }
+
+    /// Whether most of what waits would expire even if no more came, and more keeps coming.
+    fn is_hopeless(&self, now: Time) -> bool {
+        let timeout = self.queues.values().map(|queue| queue.timeout).max().unwrap_or_default();
+        self.forecast.overflow(now) >= Some(LASTING)
+            && self.forecast.is_growing()
+            && self.best_pace.is_far_short_of(self.waiting(), timeout, now)
     }
 
     /// Hands out the operations whose turn has come, each with its group and its arrival. Those to send fit into the

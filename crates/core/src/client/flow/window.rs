@@ -31,6 +31,8 @@ const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
 const LEAST_PART: f64 = 1.0 / 8.0;
 /// Keys without a route begin with this share. They are forwarded, at several times the cost, and a few answers teach most of their routes.
 const UNROUTED_PART: f64 = 1.0 / 32.0;
+/// Lookups by parcel begin with this many places, with a proxy too. Each costs as much as dozens of other requests.
+const FIRST_SIZE_FOR_PARCELS: f64 = 128.0;
 /// A window doubles for each such span in which answers are overdue.
 pub const SILENT_DOUBLING: Duration = Duration::from_millis(100);
 /// None does for this long after an answer has told of a long queue.
@@ -69,6 +71,8 @@ struct Window {
     served_at: Time,
     delay: Duration,
     depth: usize,
+    /// The size that it called for, if it told of a queue.
+    fits: Option<f64>,
     /// When any of its operations was last served, or it began to have some in flight.
     quiet_since: Time,
     /// When successes last began to come after a stall. A delay counts only from then.
@@ -161,7 +165,13 @@ impl Windows {
                 Feedback::Served { .. } if flow.group.is_none() && place.number < window.served => {}
                 Feedback::Served { queued } => window.handle_served(now, &place, queued),
                 Feedback::QueueIsFull => window.size = window.size.min((window.taken as f64).max(SLACK)),
-                Feedback::Retried | Feedback::Other => {}
+                // In a queue that outlasts the timeout, most places are freed by failures. To fill those again would keep it so.
+                Feedback::Retried | Feedback::Other => {
+                    if let Some(fits) = window.fits {
+                        let unfilled = window.size.min(window.used as f64) - place.weight as f64;
+                        window.size = window.size.min(fits.max(unfilled));
+                    }
+                }
             }
             window.size = window.size.min(largest(flow));
         });
@@ -178,7 +188,12 @@ impl Windows {
 
     /// Behind a proxy, requests that get no answer may be for one range among many, and must not hold the others back.
     fn new_size(&self, flow: Flow, first_size: f64) -> f64 {
-        if self.knows_routes { first_size } else { largest(flow) }
+        if self.knows_routes || flow.is_for_parcels() { first_size } else { largest(flow) }
+    }
+
+    /// Returns how long the flow's latest success took, or zero if that is forgotten.
+    pub fn delay(&self, flow: Flow) -> Duration {
+        self.windows.get(&flow).map_or(Duration::ZERO, |window| window.delay)
     }
 
     /// Returns what the flow's leader has lately refused.
@@ -216,6 +231,9 @@ impl Windows {
 
 /// Returns the size with which a window begins, as one of so many that are `in_use`.
 fn first_size(flow: Flow, in_use: usize) -> f64 {
+    if flow.is_for_parcels() {
+        return FIRST_SIZE_FOR_PARCELS.min(largest(flow));
+    }
     let (share, least) = FIRST_SIZE;
     let part = if flow.group.is_some() { (in_use as f64).recip().max(LEAST_PART) } else { UNROUTED_PART };
     ((share * largest(flow)).max(least) * part).min(largest(flow))
@@ -277,6 +295,7 @@ impl Window {
         }
         let weight = place.weight as f64;
         let fits = SLACK + place.in_flight as f64 * allowed.div_duration_f64(delay);
+        self.fits = (!queued.is_zero()).then_some(fits);
         let least = if delay > longest {
             0.0
         } else if queued.is_zero() {
@@ -316,4 +335,18 @@ fn silence_doubles_a_window_only_while_no_other_meets_a_queue() {
         1 + windows.room(now + 2 * SILENT_DOUBLING, flow(1)).places
     };
     assert_eq!([Duration::ZERO, 3 * QUEUE_TARGET].map(room_after), [4096, 1024]);
+}
+
+#[test]
+fn failures_free_no_places_in_a_window_that_an_answer_has_called_too_large() {
+    let (mut windows, now) = (Windows::default(), Time::ZERO);
+    windows.handle_route(now);
+    let flow = Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(1)) };
+    let mut places = Vec::from_iter((0..1024).map(|_| windows.occupy(now, flow, 1, MEMORY)));
+    let queued = Duration::from_secs(3);
+    windows.release(now + queued, flow, places.remove(999), Feedback::Served { queued });
+    places.drain(..500).for_each(|place| windows.release(now + queued, flow, place, Feedback::Other));
+    assert_eq!(windows.room(now + queued, flow).places, 0);
+    places.into_iter().for_each(|place| windows.release(now + queued, flow, place, Feedback::Other));
+    assert!((400..500).contains(&windows.room(now + queued, flow).places));
 }

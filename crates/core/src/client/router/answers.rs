@@ -10,7 +10,7 @@ use crate::Time;
 use crate::base::overload::retry_budget::REFUNDED_RETRIES;
 use crate::client::agenda::{Event, Slot};
 use crate::client::connections::{ConnectionId, Peer};
-use crate::client::flow::Feedback;
+use crate::client::flow::{Feedback, Flow};
 use crate::client::operation::{Attempt, QUIET, Step};
 use crate::client::routes::Members;
 use crate::client::{Cause, Effect, Error};
@@ -185,8 +185,12 @@ impl<T> Router<T> {
     /// Acts on the answer to one attempt, however late it is and whatever others are open.
     fn conclude(&mut self, now: Time, slot: Slot, attempt: &Attempt, response: Response) {
         let only_located = matches!(self.operations[slot.0].op, Op::Write { .. }) && !attempt.writes;
-        match response.outcome {
-            Outcome::Failed(_) if response.queue_is_full => {
+        // Lookups by parcel have no leader, so only their machine's queue refuses them for an overload.
+        let is_for_parcels = self.operations[slot.0].flow.is_some_and(Flow::is_for_parcels);
+        match &response.outcome {
+            Outcome::Failed(failure)
+                if response.queue_is_full || (is_for_parcels && failure.kind == FailureKind::Overloaded) =>
+            {
                 self.release_place(now, slot, Feedback::QueueIsFull)
             }
             Outcome::Failed(_) => self.release_place(now, slot, Feedback::Other),

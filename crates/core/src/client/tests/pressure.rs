@@ -244,6 +244,45 @@ fn known_494_an_overload_is_sent_in_large_batches() {
     overload_with_a_tight_limit(ONSET_MS, 4 * CAPACITY);
 }
 
+/// Bug 494. Refusals began only after a whole timeout.
+#[test]
+fn ten_times_the_capacity_is_refused_promptly_after_a_second_and_a_half() {
+    for (max_in_flight, reports_queue) in [(TIGHT_LIMIT, false), (MAX_IN_FLIGHT, true)] {
+        let mut rig = Rig { max_in_flight, reports_queue, ..Rig::warm() };
+        let onset = rig.offer(10 * CAPACITY, 1700);
+        let steady = rig.offer(10 * CAPACITY, 8300);
+        assert!((onset.served.len() + steady.served.len()) as u64 >= 99 * CAPACITY * 10_000 / 100);
+        let slowest = steady.refused.last();
+        assert!(slowest.is_some_and(|&took| took <= 100), "{max_in_flight}: refusals are slow: {slowest:?}");
+    }
+}
+
+/// This is why a milder overload is not refused as soon.
+#[test]
+fn twice_the_capacity_for_four_seconds_is_all_served() {
+    let mut rig = Rig { reports_queue: true, ..Rig::warm() };
+    let served = rig.offer(2 * CAPACITY, 4000).served.len() + rig.offer(0, TIMEOUT_MS).served.len();
+    assert!(served as u64 >= 2 * CAPACITY * 4000, "{served}");
+}
+
+#[test]
+fn a_fall_to_a_fiftieth_of_the_demand_for_most_of_the_timeout_refuses_nothing() {
+    let mut rig = Rig { capacity: 100, reports_queue: true, ..Rig::warm() };
+    let mut records = vec![rig.offer(50, 1000)];
+    for (capacity, span_ms) in [(1, 4000), (200, 3000)] {
+        rig.capacity = capacity;
+        records.push(rig.offer(50, span_ms));
+    }
+    assert!(records.iter().all(|record| record.refused.is_empty() && record.timed_out == 0));
+}
+
+#[test]
+fn a_burst_of_far_more_than_can_be_served_in_time_is_served_for_all_of_that_time() {
+    let mut rig = Rig { reports_queue: true, ..Rig::warm() };
+    let served = rig.serve_burst(5 * CAPACITY * TIMEOUT_MS) as u64;
+    assert!(served >= 95 * CAPACITY * TIMEOUT_MS / 100, "{served}");
+}
+
 fn overload_with_a_tight_limit(onset_ms: u64, least_batch: u64) {
     for factor in [2, 4, 10] {
         let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
@@ -419,8 +458,7 @@ fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "calls are left over")]
-fn known_494_nothing_of_a_short_steep_overload_waits_for_a_whole_timeout() {
+fn nothing_of_a_short_steep_overload_waits_for_a_whole_timeout() {
     for (max_in_flight, recovery_ms) in [(TIGHT_LIMIT, 2500), (MAX_IN_FLIGHT, TIMEOUT_MS - 500)] {
         let mut rig = Rig { max_in_flight, ..Rig::warm() };
         rig.offer(10 * CAPACITY, 1500);

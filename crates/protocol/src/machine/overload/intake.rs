@@ -50,7 +50,7 @@ impl Intake {
     pub fn annotate(&self, client: ClientId, response: &mut Response) {
         if !self.queue.delay.is_zero() && !matches!(response.outcome, Outcome::Failed(_)) {
             let waited = self.waits.get(&client.party()).copied().unwrap_or_default();
-            response.queue_millis = waited.as_millis().try_into().unwrap_or(u16::MAX);
+            response.add_wait(waited);
         }
     }
 

@@ -26,7 +26,7 @@ use crate::message::query::Ask;
 use crate::ops::index::Mark;
 use crate::ops::index::entry::{self, Position};
 use crate::roster::IndexBuild;
-use crate::{ClientId, PartyId, Time};
+use crate::{ClientId, PartyId, Queued, Time};
 
 const SCANS_A_PAGE: usize = 64;
 const BYTES_A_PAGE: usize = Scan::MAX_BYTES as usize;
@@ -59,7 +59,7 @@ pub const OF_ENTRIES: u16 = u16::MAX;
 /// miss scans, since no position is read unless it [is a scan's](Lookup::add_candidate).
 type Proof = (IndexBuild, Vec<Position>);
 
-pub struct Lookup {
+pub(super) struct Lookup {
     pub asker: (ClientId, u64),
     pub party: PartyId,
     pub request: Where,
@@ -68,6 +68,10 @@ pub struct Lookup {
     pub deadline: Time,
     /// The searches of this step that have not ended.
     pub awaited: usize,
+    /// When they began.
+    pub step_began: Time,
+    /// How long it has waited for its turn to read.
+    pub queued: Duration,
     is_any_answered: bool,
     arrived: Time,
     step: Step,
@@ -97,6 +101,29 @@ enum Step {
     Receipts,
 }
 
+impl Queued for Box<Lookup> {
+    fn id(&self) -> u64 {
+        self.asker.1
+    }
+
+    fn party(&self, _: ClientId) -> PartyId {
+        self.party
+    }
+
+    /// It may wait for half of its time. In a long queue, each would otherwise begin to read just before its client gives up.
+    fn time_left(&self, now: Time) -> Option<Duration> {
+        self.deadline.time_left(now).map(|left| left / 2)
+    }
+
+    fn is_begun(&self) -> bool {
+        !self.request.cursor.is_empty()
+    }
+
+    fn weight(&self) -> usize {
+        1
+    }
+}
+
 impl Lookup {
     pub fn new(
         asker: (ClientId, u64),
@@ -114,6 +141,8 @@ impl Lookup {
             build: env.roster.parcel_index(),
             deadline,
             awaited: 0,
+            step_began: env.now,
+            queued: Duration::ZERO,
             is_any_answered: false,
             arrived: env.now,
             step: Step::Entries,

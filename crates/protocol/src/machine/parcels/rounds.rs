@@ -27,13 +27,15 @@ use crate::message::query::{Answer, Ask, Ticket};
 use crate::ops::index::Mark;
 use crate::roster::{Stage, is_roster_group};
 use crate::routing::{Owner, PassId};
-use crate::{Format, MachineId, Time};
+use crate::{ClientId, Format, MachineId, PartyId, RequestQueue, Time};
 
 /// A machine's shared rounds begin so far apart for each group that they ask. They then take well under a core, however large the
 /// cluster is. If they are slow, they begin twice their duration apart, up to the second span for each group.
 const PACE_A_GROUP: (Duration, Duration) = (Duration::from_micros(50), Duration::from_micros(500));
 const SHARED_AT_ONCE: usize = 2;
 const PARCELS_A_ROUND: usize = 16_384;
+/// Once so many lookups await rounds, a party that has an even share of them gets no more.
+const MAX_LOOKUPS: usize = 8192;
 const MAX_GUESTS: usize = 4096;
 /// The rounds that are not shared ask at most so many groups between them.
 const MAX_QUESTIONS: usize = 8192;
@@ -55,6 +57,8 @@ pub struct Rounds {
     /// These await the next shared round.
     #[expect(clippy::vec_box, reason = "a lookup is large, and passes through several queues")]
     waiting: Vec<Box<Lookup>>,
+    /// How many lookups of each party await a round, for those that have any.
+    lookups_of: BTreeMap<PartyId, usize>,
     guests: VecDeque<Guest>,
     wants_refresh: bool,
     /// The host has failed, so the next round does without it.
@@ -98,9 +102,11 @@ enum Way {
 }
 
 impl Rounds {
-    /// Returns how many lookups await a round.
-    pub fn lookups(&self) -> usize {
-        self.waiting.len() + self.under_way.values().map(|round| round.lookups.len()).sum::<usize>()
+    fn has_room_for(&self, party: PartyId) -> bool {
+        let all =
+            self.waiting.len() + self.under_way.values().map(|round| round.lookups.len()).sum::<usize>();
+        let own = self.lookups_of.get(&party).copied().unwrap_or(0);
+        all < MAX_LOOKUPS || own * self.lookups_of.len() < MAX_LOOKUPS
     }
 
     pub fn want_refresh(&mut self, env: &Context) {
@@ -120,7 +126,10 @@ impl Rounds {
 
     /// Has the lookup wait for a round that has yet to begin, or returns its refusal.
     pub fn join(&mut self, lookup: Box<Lookup>, env: &mut Network) -> Result<(), Outcome> {
-        let parcel = lookup.request.parcel.clone();
+        let (parcel, party) = (lookup.request.parcel.clone(), lookup.party);
+        if !self.has_room_for(party) {
+            return Err(RequestQueue::refusal_when_full());
+        }
         if !parcel.is_empty() && env.format() >= Format::V10 {
             let begun = self.under_way.values_mut().find(|round| !matches!(round.way, Way::Single));
             match begun.filter(|_| planted!(LookupJoinsBegunRound)) {
@@ -133,6 +142,7 @@ impl Rounds {
         } else {
             return Err(busy());
         }
+        *self.lookups_of.entry(party).or_default() += 1;
         Ok(())
     }
 
@@ -227,7 +237,7 @@ impl Rounds {
         (id, group): (PassId, Option<GroupId>),
         outcome: Outcome,
         receipt: Option<Receipt>,
-        ready: &mut VecDeque<Box<Lookup>>,
+        ready: &mut VecDeque<(ClientId, Box<Lookup>)>,
         env: &mut Network,
     ) {
         let way = self.under_way.get(&id).map(|round| &round.way);
@@ -274,8 +284,10 @@ impl Rounds {
         guests.into_iter().for_each(|guest| self.answer(guest, &findings, &self.terms.receipts, env));
         for mut lookup in lookups {
             lookup.take_findings(&findings, &self.terms, self.watermark.of(lookup.build));
-            ready.push_back(lookup);
+            self.lookups_of.entry(lookup.party).and_modify(|count| *count -= 1);
+            ready.push_back((lookup.asker.0, lookup));
         }
+        self.lookups_of.retain(|_, count| *count > 0);
     }
 
     /// Gives a guest its share of the findings. Their lag counts from now, and so holds from when it asked too.

@@ -34,6 +34,8 @@ pub struct Disk {
     /// An unusable store is kept, and has not been released.
     pub has_set_aside: bool,
     pub written_row_bytes: usize,
+    /// How many whole pages and excerpts it has read.
+    pub reads: usize,
 }
 
 impl Disk {
@@ -49,6 +51,7 @@ impl Disk {
                 None
             }
             DiskRequest::Read(page) | DiskRequest::Verify(page) => {
+                self.reads += 1;
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
             }
             DiskRequest::Digest(id, pages) => Some(DiskEvent::Digested(id, vec![None; pages.len()])),
@@ -74,6 +77,7 @@ impl Disk {
             }
             DiskRequest::Wipe(number) => Some(DiskEvent::Wiped(number)),
             DiskRequest::ReadExcerpts(page, excerpts) => {
+                self.reads += excerpts.len();
                 let whole =
                     self.pages.get(&page).map(|records| segment::PagePart::whole(records.clone().into()));
                 let cut = |whole| excerpts.iter().map(|excerpt| excerpt.cut_from(&whole)).collect();

@@ -42,6 +42,28 @@ fn hold_writes(trio: &mut Trio, holds: bool) {
     trio.roles().into_iter().for_each(|id| trio.disk(id).holds_writes = holds);
 }
 
+/// The disk read far faster than answers were built, so most pages were dropped unused and read again.
+#[test]
+fn a_burst_of_cold_large_reads_reads_each_page_about_once() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    assert_eq!(fill(&mut trio, leader, 0, 40), 40);
+    trio.run_ms(6000);
+    let [leader, ..] = trio.roles();
+    trio.machine_mut(leader).handle_memory(BOUND_BYTES);
+    trio.run_ms(100);
+    let mut read = |mebibytes: std::ops::Range<usize>| {
+        let before = trio.disk(leader).reads;
+        let keys = mebibytes.flat_map(|mebibyte| (0..16).map(move |n| format!("{mebibyte:04}/{n:02}")));
+        let requests = Vec::from_iter(keys.map(|key| trio.submit(leader, Op::Get { key: key.into() })));
+        assert!(requests.into_iter().all(|request| matches!(trio.wait(request), Outcome::Value(Some(_)))));
+        trio.disk(leader).reads - before
+    };
+    read(0..4);
+    let reads = read(4..40);
+    assert!((30 * 16..40 * 16).contains(&reads), "{} values took {reads} reads", 36 * 16);
+}
+
 #[test]
 fn a_repair_waits_for_the_disk_and_ends_once_that_goes_on() {
     let mut trio = Trio::with(Settings::default());

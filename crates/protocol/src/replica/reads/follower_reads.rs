@@ -177,13 +177,14 @@ impl Proxy {
         let is_congested = |leader| core.burden_of(leader, env).is_some_and(|burden| burden.is_congested);
         let are_both_busy = env.load.gauge.is_strained(env.now) && leader.is_some_and(is_congested);
         self.cold_patience = if are_both_busy { LONGEST_WAIT } else { PATIENCE };
+        self.backlog.review_fetches(&env.storage.pages, env.now);
         for (query, unread) in std::mem::take(&mut self.cold) {
             if leader.is_none() || env.now - query.arrived >= self.cold_patience {
                 env.answer(query, Answer::NotHere);
             } else if env.storage.pages.is_still(unread) {
                 self.await_page(query, unread, env);
-            } else {
-                self.read(query, core, env);
+            } else if let Some(query) = self.backlog.admit_fetched(query, env) {
+                self.read_now(query, core, env);
             }
         }
     }
@@ -232,6 +233,7 @@ impl Proxy {
                 env.net.answer(query, Answer::served(outcome, None, core.receipt(env)));
             }
             Err(Miss::Unread(unread @ Unread::Reading(_))) if self.cold.len() < MAX_COLD_READS => {
+                self.backlog.await_page(&query.ask, unread, env);
                 self.await_page(query, unread, env)
             }
             Err(Miss::Elsewhere | Miss::Unread(_)) => env.answer(query, Answer::NotHere),

@@ -484,8 +484,7 @@ impl Connection {
         // Requests also queue in the socket, where the machine does not see them. None has waited there for longer than this.
         if let Some((_, unread_for)) = self.behind.filter(|_| !matches!(response.outcome, Outcome::Failed(_)))
         {
-            let millis = unread_for.as_millis().try_into().unwrap_or(u16::MAX);
-            response.queue_millis = response.queue_millis.saturating_add(millis);
+            response.add_wait(unread_for);
         }
         // The client has to greet again, to learn which cluster the machine has entered.
         self.ending |= self.future_cluster.as_ref().is_some_and(|cluster| cluster.get().is_some());

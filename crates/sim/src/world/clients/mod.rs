@@ -45,6 +45,7 @@ pub enum ClientKind {
 
 #[derive(Clone, Debug)]
 pub struct Ended {
+    pub client: ClientNo,
     pub op: Op,
     pub result: Result<Outcome, Error>,
     pub hops: u32,
@@ -282,7 +283,7 @@ impl World {
         self.coverage.operations += 1;
         self.clients.ended.insert(
             ticket,
-            Ended { op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
+            Ended { client, op, result, hops, root_restarts, took: self.now - invoked, receipt: None },
         );
     }
 
