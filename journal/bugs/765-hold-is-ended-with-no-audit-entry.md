@@ -11,3 +11,5 @@ Status: fixed.
 **Cost.** A backup that ends its hold adds an entry to the trail.
 
 **Test.** `snapshots_and_holds_are_ended_only_by_their_owners_and_admins` in `crates/cli/tests/processes/snapshots.rs`.
+
+**Since then.** Another name may move only a hold that has lapsed ([bug 858](858-another-name-takes-a-hold-over.md)).

@@ -23,3 +23,7 @@ One more turn of the event loop for each write of an `AsyncClient` that has othe
 ## Test
 
 `test_a_write_shuts_out_one_whose_cancelled_task_has_yet_to_run`, in `clients/python/tests/test_asyncio.py`.
+
+## Since then
+
+The order of [bug 839](839-write-beneath-a-cancelled-task.md) has replaced this fix. The test remains.
