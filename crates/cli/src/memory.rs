@@ -10,6 +10,9 @@
 //! But evicted leaves leave gaps of their own size, and a segment or a burst of the log fits in none. Such *large* blocks have an
 //! arena to themselves, where no leaf can settle in the room that one leaves. So a steady load takes no fresh memory. A process that
 //! nears its bound all the same returns its gaps to the system, and first those between large blocks, which are few.
+//!
+//! Each thread also keeps some of the blocks that it has freed, and one that sleeps never gives them back. A node with many shards has
+//! hundreds of threads. So where those could keep much of its memory, they keep only small blocks.
 
 #![expect(unsafe_code, reason = "the allocator's options and madvise have no safe interface")]
 
@@ -17,6 +20,7 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CString, c_char, c_int, c_uint};
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::ptr::null_mut;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
@@ -48,11 +52,18 @@ const HUGE_PAGE: usize = 2 << 20;
 /// The size of a large block. Few leaves reach it.
 const LARGE_BYTES: usize = 512 << 10;
 const MAIN_ARENA: c_uint = 0;
+/// A thread is taken to keep this much of freed blocks. All together may keep one part in so many of the usual size of the process.
+const KEPT_BY_A_THREAD_BYTES: usize = 1 << 20;
+const KEPT_BY_THREADS_DIVISOR: usize = 4;
+/// Beyond that, they keep only blocks up to this size.
+const SMALL_BYTES: usize = 1 << 10;
 
 #[global_allocator]
 static ALLOCATOR: Heap = Heap;
 /// The arena of the large blocks. It is the main one unless memory is [kept warm](keep_warm).
 static LARGE_ARENA: AtomicU32 = AtomicU32::new(MAIN_ARENA);
+/// Larger blocks pass by the threads' own stores.
+static MOST_KEPT_BYTES: AtomicUsize = AtomicUsize::new(LARGE_BYTES - 1);
 
 /// `jemalloc`, with large blocks set apart. Its own option for that would have every process return each of them to the system.
 struct Heap;
@@ -61,39 +72,55 @@ fn flags_for(arena: c_uint, layout: Layout) -> c_int {
     MALLOCX_ARENA(arena as usize) | MALLOCX_ALIGN(layout.align()) | MALLOCX_TCACHE_NONE
 }
 
-fn large_flags(layout: Layout) -> c_int {
-    flags_for(LARGE_ARENA.load(Ordering::Acquire), layout)
+/// Returns the flags for a block of this `size`, unless it is one that a thread may keep.
+#[inline]
+fn unusual_flags(size: usize, layout: Layout) -> Option<c_int> {
+    (size > SMALL_BYTES && size > MOST_KEPT_BYTES.load(Ordering::Relaxed)).then(|| {
+        flags_for(if size < LARGE_BYTES { MAIN_ARENA } else { LARGE_ARENA.load(Ordering::Acquire) }, layout)
+    })
 }
 
 // SAFETY: every block is `jemalloc`'s, of the size and alignment that were asked for, and that frees a block of any arena.
 unsafe impl GlobalAlloc for Heap {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match layout.size() {
-            ..LARGE_BYTES => unsafe { Jemalloc.alloc(layout) },
-            size => unsafe { mallocx(size, large_flags(layout)).cast() },
+        match unusual_flags(layout.size(), layout) {
+            None => unsafe { Jemalloc.alloc(layout) },
+            Some(flags) => unsafe { mallocx(layout.size(), flags).cast() },
         }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match layout.size() {
-            ..LARGE_BYTES => unsafe { Jemalloc.alloc_zeroed(layout) },
-            size => unsafe { mallocx(size, large_flags(layout) | MALLOCX_ZERO).cast() },
+        match unusual_flags(layout.size(), layout) {
+            None => unsafe { Jemalloc.alloc_zeroed(layout) },
+            Some(flags) => unsafe { mallocx(layout.size(), flags | MALLOCX_ZERO).cast() },
         }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        match size {
-            ..LARGE_BYTES => unsafe { Jemalloc.realloc(block, layout, size) },
-            _ => unsafe { rallocx(block.cast(), size, large_flags(layout)).cast() },
+        match unusual_flags(size, layout) {
+            None => unsafe { Jemalloc.realloc(block, layout, size) },
+            Some(flags) => unsafe { rallocx(block.cast(), size, flags).cast() },
         }
     }
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { Jemalloc.dealloc(block, layout) }
+        match unusual_flags(layout.size(), layout) {
+            None => unsafe { Jemalloc.dealloc(block, layout) },
+            Some(_) => unsafe { dallocx(block.cast(), MALLOCX_TCACHE_NONE) },
+        }
+    }
+}
+
+/// Has the threads keep only small blocks from now on, if they are too many for a process of `usual_bytes`.
+fn limit_what_threads_keep(usual_bytes: usize) {
+    // A directory has two links, and one more for each directory in it.
+    let threads = fs::metadata("/proc/self/task").map_or(0, |tasks| tasks.nlink().saturating_sub(2) as usize);
+    if threads * KEPT_BY_A_THREAD_BYTES > usual_bytes / KEPT_BY_THREADS_DIVISOR {
+        MOST_KEPT_BYTES.store(SMALL_BYTES, Ordering::Relaxed);
     }
 }
 
@@ -218,6 +245,7 @@ impl Watcher {
         }
         let has_grown = resident >= std::mem::replace(&mut self.resident_bytes, resident) + HUGE_PAGE;
         if has_grown || now >= self.look_at {
+            limit_what_threads_keep(self.usual_bytes);
             self.gauge.measure();
             self.look_at = now + LOOK_EVERY;
         }
@@ -350,5 +378,35 @@ mod tests {
         let rooms = Vec::from_iter(segments.into_iter().map(|segment| segment.as_ptr_range()));
         let leaves = Vec::from_iter((0..2048).map(|_| block(32 << 10)));
         assert!(!leaves.iter().any(|leaf| rooms.iter().any(|room| room.contains(&leaf.as_ptr()))));
+    }
+
+    /// Bug 799.
+    #[test]
+    fn hundreds_of_sleeping_threads_keep_little_of_what_they_have_freed() {
+        if !is_alone() {
+            return;
+        }
+        const THREADS: usize = 200;
+        let (step, before) = (std::sync::Barrier::new(THREADS + 1), active_bytes().unwrap());
+        let kept = thread::scope(|scope| {
+            let work = || {
+                step.wait();
+                step.wait();
+                for len in (2..=32).map(|kib| kib << 10) {
+                    drop(std::hint::black_box([(); 2].map(|()| vec![1u8; len])));
+                }
+                step.wait();
+                step.wait();
+            };
+            (0..THREADS).for_each(|_| _ = scope.spawn(work));
+            step.wait();
+            Watcher::new(264 << 20).poll();
+            step.wait();
+            step.wait();
+            let kept = active_bytes().unwrap().saturating_sub(before);
+            step.wait();
+            kept
+        });
+        assert!(kept < THREADS * (128 << 10), "they keep {} KiB each", kept / THREADS / 1024);
     }
 }
