@@ -1,11 +1,16 @@
-# Bug 496: an idle machine sends 11 envelopes a second, where the limit was under ten
+# Bug 496: an idle machine sent 11 envelopes a second, where the limit was under ten
 
-**Found by** putting back a limit on idle traffic, which had been raised from 10 to 13. The machines send 11 envelopes a second.
+Status: fixed
 
-**Cause.** A quiescent machine sends 2.6 heartbeats a second to each machine with which it shares a group, and about one envelope of gossip. That is 7 for most machines.
-But five of the test's nine are in the roster's group, and sent 13 to 16. Heartbeats alone came to 9.94 on average. We had wrongly guessed that machines stayed awake on evidence against a peer.
+**Found by** putting back a limit on idle traffic, which had been raised from 10 to 13. The machines sent 11 envelopes a second.
 
-**Fix.** There is none. [We had followers leave out every second heartbeat to each other](../patches/fewer-idle-heartbeats.patch), and the mean rose to 22. We infer that the judge of slow machines takes a heartbeat that is overdue for evidence, and so ends quiescence.
-It would need to know each peer's interval. That gains 13 envelopes a second in a whole cluster of any size, which is not worth a change to the failure detector. A slower beat for all would have a silent failure noticed later.
+**Cause.** A quiescent machine sent 2.6 heartbeats a second to each machine with which it shares a group, and about one envelope of gossip. That is 7 for most machines.
+But five of the test's nine are in the roster's group, and sent 13 to 16, many of them to fellow followers, who need little of one another while their leader is well.
 
-**Test.** `known_496_*` in `crates/sim/tests/sim/silence.rs` is expected to fail.
+**Fix.** From format 11, a quiescent machine leaves out every second heartbeat to a mate that neither leads nor follows it in any group. The mean is now 9.7.
+[A first attempt](../patches/fewer-idle-heartbeats.patch) had doubled the traffic, because the judge of slow machines took the missing heartbeats for evidence and so ended quiescence. It now allows a quiescent peer two intervals.
+
+**Cost.** A quiescent peer that falls silent counts as slow 100 ms of running time later. Its leads are taken over as soon as before, since that waits for no judge.
+For two seconds after waking, two such followers also remember the longer gap. If one is elected and fails in that time, the other waits 450 ms and not 300.
+
+**Test.** `an_idle_cluster_is_quiet_and_keeps_its_leaders` in `crates/sim/tests/sim/silence.rs`.
