@@ -5,6 +5,7 @@ mod encoded;
 mod excerpts;
 pub(crate) mod filter;
 mod hang;
+mod large_reads;
 pub(crate) mod pages;
 mod parts;
 mod read_window;
