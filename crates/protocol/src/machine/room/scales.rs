@@ -15,6 +15,8 @@ use crate::storage::PageId;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
 const LEAVES_A_STEP: usize = 64;
+/// Each lookup waits for memory several times. So of a large replica only about so many leaves are weighed, and at least four a step.
+const LEAVES_A_PASS: usize = 2048;
 /// The time between two passes over one replica.
 const REST: Duration = Duration::from_secs(1);
 /// A replica whose size has changed by less than one part in so many rests longer, by so many times what its last pass took.
@@ -79,8 +81,9 @@ impl Weighing {
             return;
         }
         let onward = nodes.iter_from(&(Level::LEAF, pass.next.clone()));
-        let mut leaves = onward.map_while(|node| Some((node, node.leaf()?)));
-        for (_, leaf) in leaves.by_ref().take(LEAVES_A_STEP) {
+        let stride = (nodes.leaf_count() / LEAVES_A_PASS).clamp(1, LEAVES_A_STEP / 4);
+        let mut leaves = onward.step_by(stride).map_while(|node| Some((node, node.leaf()?)));
+        for (_, leaf) in leaves.by_ref().take(LEAVES_A_STEP / stride) {
             pass.record_bytes += leaf.size().bytes as u64;
             pass.page_bytes += leaf.disk_bytes(&page_bytes);
         }

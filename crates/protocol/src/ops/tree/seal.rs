@@ -35,6 +35,8 @@ const HURRIED_SEALS_AT_ONCE: usize = 16;
 /// leave all the runs of a young tree ripe at about the same time, and sealing those at once would take several cores.
 const WORKING: f32 = 0.5;
 const SEALED_FOR_EACH_MADE: f32 = 1.5;
+/// Unless it is in a hurry, a group seals no new run for this long after requests have queued on one of its machines.
+const GIVES_WAY_FOR: Duration = Duration::from_secs(1);
 /// A leaf is *busy* for this part of the time that it takes to become cold. It may be at an edge.
 const BUSY_DIVISOR: u32 = 128;
 /// Late uploads warm some leaves of any run. One in so many may be warm.
@@ -99,6 +101,7 @@ pub struct Sealer {
     /// How many more leaves a working machine may seal, and how many were unsealed at the last tick.
     credit: f32,
     unsealed: usize,
+    gives_way_until: Time,
     /// See [`Sealer::is_behind`].
     is_behind: bool,
     /// While sealing is held, how many records the group had when that began.
@@ -149,6 +152,11 @@ impl Sealer {
         (self.looks, self.is_behind) = (0, is_hurried(nodes, env));
     }
 
+    /// Notes that requests are queueing. Every member pays for a segment, in its own thread and in those of its disk.
+    pub fn give_way(&mut self, now: Time) {
+        self.gives_way_until = now + GIVES_WAY_FOR;
+    }
+
     /// Whether memory is short and puts make leaves faster than they are sealed, so that puts should wait.
     pub fn is_behind(&self) -> bool {
         self.is_behind
@@ -194,7 +202,8 @@ impl Sealer {
     }
 
     fn has_time(&self, nodes: &Nodes, env: &Env) -> bool {
-        self.credit > 0.0 || env.load.gauge.burden.busy <= WORKING || is_hurried(nodes, env)
+        let is_within_pace = self.credit > 0.0 || env.load.gauge.burden.busy <= WORKING;
+        (is_within_pace && env.now >= self.gives_way_until) || is_hurried(nodes, env)
     }
 
     /// A check cannot count the records of segments that are sealed while it reads. So they wait for it, unless memory is
