@@ -26,7 +26,7 @@ pub use fences::{Fences, High, Point};
 pub use header::Header;
 pub use key::{Key, first_bytes, shared_len};
 pub use key_map::{Finger, KeyMap};
-pub use prefetch::{VISITS, Visit, prefetch, prefetch_bytes, prefetch_visits};
+pub use prefetch::{Location, VISITS, Visit, prefetch, prefetch_bytes, prefetch_visits};
 pub use ranges::RangeSet;
 pub use records::Records;
 pub use revision::{LeafRevisions, Revision};

@@ -15,6 +15,8 @@ use crate::hints::Hint;
 /// With more visits than this, the first ones' memory would be pushed out before it was used.
 pub const VISITS: usize = 32;
 
+const LINE_BYTES: usize = 64;
+
 /// A record's length is not known before it has arrived. These lines cover a small one, however it is aligned.
 const RECORD_LINES: [usize; 3] = [0, 64, 128];
 
@@ -35,11 +37,32 @@ struct Bisection<'a> {
     len: usize,
 }
 
-/// Asks for both ends of `value`.
-#[inline]
+/// Where something lies, so that it can be asked for without a visit to whatever owns it. It may be outdated, or nowhere.
+#[derive(Clone, Copy)]
+pub struct Location(usize);
+
+impl Location {
+    #[inline]
+    pub fn of<T: ?Sized>(value: &T) -> Location {
+        Location(std::ptr::from_ref(value).addr())
+    }
+
+    /// Asks for so many bytes from here on.
+    #[inline(always)]
+    pub fn prefetch(self, bytes: usize) {
+        // The index may lie anywhere, since nothing is read.
+        let origin: &[u8] = &[];
+        let start = self.0.wrapping_sub(origin.as_ptr().addr());
+        (0..bytes.div_ceil(LINE_BYTES))
+            .for_each(|line| prefetch_index(origin, start.wrapping_add(line * LINE_BYTES)));
+        prefetch_index(origin, start.wrapping_add(bytes.saturating_sub(1)));
+    }
+}
+
+/// Asks for all of `value`.
+#[inline(always)]
 pub fn prefetch<T>(value: &T) {
-    prefetch_index(std::slice::from_ref(value), 0);
-    prefetch_index(std::slice::from_ref(value), 1);
+    Location::of(value).prefetch(size_of::<T>());
 }
 
 /// Asks for the start of `bytes`. The processor sees for itself if more is read.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
+use super::assistant::{self, Assistant};
 use super::identity::roll_call::RollCall;
 use super::room::{self, FreshStart, Rebuilds, Scales};
 use crate::admin::ReplicaStatus;
@@ -26,7 +27,7 @@ use crate::storage::DiskRequest;
 use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
-    by_group: BTreeMap<GroupId, Replica>,
+    by_group: BTreeMap<GroupId, Box<Replica>>,
     /// Dropped during this start. If one of these is wanted again, it is no longer new.
     dropped: BTreeSet<GroupId>,
     checkpoints: Checkpoints,
@@ -35,6 +36,7 @@ pub struct Replicas {
     fresh_start: FreshStart,
     rebuilds: Rebuilds,
     pub scales: Scales,
+    pub assistant: Option<Box<dyn Assistant>>,
 }
 
 impl Replicas {
@@ -44,8 +46,10 @@ impl Replicas {
         env: &mut Env,
     ) -> Replicas {
         recovered.keys().for_each(|&group| checkpoints.remove_nodes(group, usize::MAX, env));
-        let by_group: BTreeMap<_, _> =
-            recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
+        let by_group: BTreeMap<_, _> = recovered
+            .into_iter()
+            .map(|(group, replica)| (group, Box::new(Replica::new(replica, env))))
+            .collect();
         by_group.values().for_each(|replica| replica.spare_mark(&mut env.storage));
         let (dropped, roll_call, fresh_start, rebuilds, scales) = Default::default();
         let mut replicas = Replicas {
@@ -57,6 +61,7 @@ impl Replicas {
             fresh_start,
             rebuilds,
             scales,
+            assistant: None,
         };
         replicas.follow_roster(env);
         replicas
@@ -71,11 +76,11 @@ impl Replicas {
     }
 
     pub fn get(&self, group: GroupId) -> Option<&Replica> {
-        self.by_group.get(&group)
+        self.by_group.get(&group).map(Box::as_ref)
     }
 
     pub fn get_mut(&mut self, group: GroupId) -> Option<&mut Replica> {
-        self.by_group.get_mut(&group)
+        self.by_group.get_mut(&group).map(Box::as_mut)
     }
 
     /// The replica of a group that still exists. One whose group was removed must hear nothing.
@@ -88,11 +93,11 @@ impl Replicas {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
-        self.by_group.values()
+        self.by_group.values().map(Box::as_ref)
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
-        self.by_group.values_mut()
+        self.by_group.values_mut().map(Box::as_mut)
     }
 
     /// The replica that can serve a client's request at once, and whether it is the one that was named.
@@ -264,7 +269,7 @@ impl Replicas {
         if !self.dropped.contains(&group) {
             replica.spare_mark(&mut env.storage);
         }
-        self.by_group.insert(group, replica);
+        self.by_group.insert(group, Box::new(replica));
     }
 
     /// Takes an operator's word that the computer has only restarted.
@@ -472,8 +477,8 @@ impl Replicas {
 
     pub fn poll(&mut self, env: &mut Env, mut announce: impl FnMut(Fact)) {
         let uptime = env.now - self.started_at;
+        assistant::poll_replicas(&mut self.by_group, self.assistant.as_deref_mut(), env);
         for replica in self.iter_mut() {
-            replica.poll(env);
             if replica.core().state.nodes.has_news() && replica.may_announce(uptime, env) {
                 replica.state_mut().nodes.take_news().into_iter().for_each(&mut announce);
             }
@@ -490,7 +495,7 @@ impl Replicas {
         for stash in self.iter_mut().flat_map(Replica::take_stashes).collect::<Vec<_>>() {
             let (number, replica) = stash.into_replica(|number| self.by_group.contains_key(&number), env);
             self.checkpoints.remove_nodes(number, usize::MAX, env);
-            self.by_group.insert(number, replica);
+            self.by_group.insert(number, Box::new(replica));
         }
         let groups = |is_listed: fn(&Replica) -> bool| {
             self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()

@@ -28,8 +28,8 @@ impl Machine {
         self.handle_in_place(now, client, &mut request)
     }
 
-    /// A request is several cache lines long, so these functions take its parts out where it lies.
-    fn handle_in_place(&mut self, now: Time, client: ClientId, request: &mut Request) {
+    /// Does the same without moving the request, which is several cache lines long. What is left of it is of no use.
+    pub fn handle_in_place(&mut self, now: Time, client: ClientId, request: &mut Request) {
         self.env.set_time_quietly(now);
         let restated = self.restate_deadline(request);
         let is_plain_read = matches!(request.op, Op::Get { .. } | Op::Lookup { .. } | Op::Scan(_));

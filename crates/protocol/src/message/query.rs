@@ -61,9 +61,6 @@ impl Question {
     #[inline]
     pub fn prefetch(&self) {
         prefetch(self);
-        prefetch(&self.ask);
-        prefetch(&self.asker);
-        prefetch(&self.seen);
     }
 }
 

@@ -21,7 +21,7 @@ use mio::net::TcpListener;
 use rightlink_access::Credentials;
 use rightlink_protocol::proxy::{Effect, Proxy};
 use rightlink_protocol::{ClientId, ClusterId, Time};
-use rightlink_wire::{Address, Request, Response};
+use rightlink_wire::{Address, Response};
 
 use self::clock::ProxyClock;
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
@@ -29,7 +29,7 @@ pub use self::upstream::UpstreamCounts;
 use self::upstream::{Binding, Upstream};
 use crate::identity::waiting;
 use crate::net::cert_reloader::Sentry;
-use crate::net::clients::{Clients, IoThreads, is_bound};
+use crate::net::clients::{Clients, Incoming, IoThreads, is_bound};
 use crate::net::listener::{Door, Rooms};
 use crate::net::naming::Naming;
 use crate::net::{address, listener};
@@ -88,7 +88,7 @@ pub struct ProxyServer {
     /// Set once the proxy has been told to stop.
     stop_at: Option<Instant>,
     was_ready: bool,
-    requests: VecDeque<(ClientId, Request)>,
+    requests: VecDeque<(ClientId, Incoming)>,
     effects: Vec<Effect>,
 }
 
@@ -191,7 +191,8 @@ impl ProxyServer {
         let (time, now) = (self.clock.now(&mut self.proxy), Instant::now());
         let taken = self.requests.len();
         self.pacer.note_read(began, taken, self.clients.connections());
-        for (client, mut request) in self.requests.drain(..) {
+        for (client, request) in self.requests.drain(..) {
+            let mut request = request.into_request();
             // With no certificate to show that it is a proxy, a client from elsewhere must not pose as many callers.
             if self.sentry.is_none()
                 && client.party_number().is_none_or(|number| number.get() != ClientId::LOCAL_PARTY)

@@ -5,7 +5,9 @@ use std::net::{TcpListener, TcpStream};
 
 use bytes::{Bytes, BytesMut};
 use rightlink_protocol::admin::{AdminReply, RevocationsVersion};
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Reading, Run, Stamp, Validity, Write, frame};
+use rightlink_wire::{
+    Hello, MAX_PEER_FRAME, Op, Outcome, Reading, Request, Run, Stamp, Validity, Write, frame,
+};
 
 use super::*;
 

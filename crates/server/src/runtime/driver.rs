@@ -15,7 +15,7 @@ use rightlink_access::Guard;
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::{ClientId, ClusterId, FairQueue};
-use rightlink_wire::{Address, Request, Response};
+use rightlink_wire::{Address, Response};
 
 use crate::ServerError;
 use crate::identity::directory::Directory;
@@ -24,7 +24,7 @@ use crate::identity::waiting::{Answer, Waiting};
 use crate::identity::{fork, shard_folders, waiting};
 use crate::meter::Readings;
 use crate::net::cert_reloader::Sentry;
-use crate::net::clients::{Clients, MAX_QUEUE};
+use crate::net::clients::{Clients, Incoming, MAX_QUEUE};
 use crate::net::format::StatedFormat;
 use crate::net::naming::Naming;
 use crate::overload::saturation::SaturationMeter;
@@ -136,8 +136,8 @@ pub struct Driver {
     host: Host,
     notices: VecDeque<Notice>,
     /// The requests that have been read in this turn, and those that wait from earlier ones.
-    requests: VecDeque<(ClientId, Request)>,
-    queue: FairQueue,
+    requests: VecDeque<(ClientId, Incoming)>,
+    queue: FairQueue<Incoming>,
     /// How many requests a turn of [`LONGEST_TURN`] would take.
     affordable: usize,
     /// When the next turn must begin even if nothing arrives.

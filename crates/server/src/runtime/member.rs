@@ -27,11 +27,12 @@ use crate::identity::mark_lock::MarkLock;
 use crate::identity::{seeds, waiting};
 use crate::meter::{Readings, note_stage};
 use crate::net::cert_reloader::Revocations;
-use crate::net::clients::{self, Clients, is_bound};
+use crate::net::clients::{self, Clients, Incoming, is_bound};
 use crate::net::peers::{Dialler, Me, PeerEvent, Peers};
 use crate::net::stream::Stream;
 use crate::overload::busy::BusyMeter;
 use crate::overload::steal::StealMeter;
+use crate::runtime::assistant::AssistantThread;
 use crate::runtime::driver::{Host, Node};
 use crate::runtime::mailbox::Mailbox;
 use crate::runtime::notice::{Caller, Notice};
@@ -138,6 +139,11 @@ impl Member {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_format(disk.format());
         machine.handle_cores(cores);
+        if cores > 1 {
+            machine.employ(Box::new(
+                AssistantThread::spawn().map_err(ServerError::while_trying_to("start a thread"))?,
+            ));
+        }
         machine.note_space(disk.space());
         offer_receipt_key(&mut machine, &node);
         machine.declare_zone(host.me.zone.clone());
@@ -243,15 +249,15 @@ impl Member {
     pub fn handle_requests(
         &mut self,
         now: Instant,
-        (arrivals, queue): (&mut VecDeque<(ClientId, Request)>, &mut FairQueue),
+        (arrivals, queue): (&mut VecDeque<(ClientId, Incoming)>, &mut FairQueue<Incoming>),
         most: usize,
         clients: &mut Clients,
     ) {
         let time = self.time(now);
         look_for_gap(&mut self.gaps, self.epoch, &mut self.machine);
-        let state = queue.turn(time, arrivals, most, |client, request, waited| {
+        let state = queue.turn(time, arrivals, most, |client, mut request, waited| {
             self.machine.handle_wait(client, waited);
-            self.handle_request(now, time, client, request, clients);
+            self.handle_request(now, time, client, &mut request, clients);
         });
         queue.take_refusals().for_each(|(client, refusal)| clients.reply(client, refusal));
         self.machine.handle_queue(state);
@@ -263,12 +269,12 @@ impl Member {
         now: Instant,
         time: Time,
         client: ClientId,
-        request: Request,
+        request: &mut Request,
         clients: &mut Clients,
     ) {
         note_stage("taken", client, request.id);
         if !is_bound(client) {
-            return clients.reply(client, waiting::greet_again(&request));
+            return clients.reply(client, waiting::greet_again(request));
         }
         if let Op::Admin(encoded) = &request.op {
             if let Ok(AdminRequest::Naming(question)) = codec::decode(encoded) {
@@ -280,7 +286,7 @@ impl Member {
                 self.machine.note_traffic(self.readings.traffic(now));
             }
         }
-        self.machine.handle_request(time, client, request);
+        self.machine.handle_in_place(time, client, request);
     }
 
     pub fn receive_from_peers(&mut self, now: Instant) {
@@ -340,12 +346,13 @@ impl Member {
         self.peers.count_segments(now, |peer, sent, lost| self.machine.handle_segments(peer, sent, lost));
         self.machine.look_for_lost_hosts(self.time(now), |peer| self.peers.is_unacknowledged(peer));
         self.machine.handle_latency(self.readings.take_slowest());
-        if self.machine.poll_messages(self.time(now), &mut self.effects) {
+        if self.machine.divide_turn() {
+            self.machine.poll_in_place(self.time(now), &mut self.effects);
             self.carry_out_effects(now, clients)?;
         }
         self.machine.handle_congestion(self.peers.congested());
         self.machine.weigh_replicas(|page| self.disk.page_bytes(page));
-        let due = self.machine.poll(self.time(now), &mut self.effects);
+        let due = self.machine.poll_in_place(self.time(now), &mut self.effects);
         self.is_behind = due <= self.time(now);
         clients.gather_until(self.epoch + (self.machine.takes_requests_at() - Time::ZERO));
         let peers_due = self.carry_out_effects(now, clients)?;
@@ -362,18 +369,16 @@ impl Member {
         clients: &mut Clients,
     ) -> Result<Option<Instant>, ServerError> {
         self.follow_format(now)?;
-        let (mut effects, mut disk) = (self.effects.iter_mut(), self.disk.batch());
-        while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
-            && let Some(effect) = effects.next()
-        {
-            match std::mem::replace(effect, Effect::Reply(ClientId(0), Response::progress())) {
+        let mut disk = self.disk.batch();
+        for effect in self.effects.drain(..) {
+            match effect {
                 Effect::Disk(request) => disk.submit(request),
                 Effect::Send { to, address, envelope } => {
                     self.peers.send(now, (to, envelope.to_start), address, |out| {
                         codec::encode_into(&envelope, out)
                     });
                 }
-                Effect::Reply(..) => unreachable!("it was just looked at"),
+                Effect::Reply(..) => unreachable!("the replies were left in place"),
             }
         }
         drop(disk);
@@ -383,16 +388,16 @@ impl Member {
         }
         let is_on_probation = clients.share_probation(self.machine.is_on_probation());
         // A response is large, so it is encoded where it lies.
-        while let Some(effect) = effects.next() {
-            if let Some(Effect::Reply(client, response)) = effects.as_slice().get(clients::LOOK_AHEAD) {
+        let mut replies = self.machine.replies().iter_mut();
+        while let Some((client, response)) = replies.next() {
+            if let Some((client, response)) = replies.as_slice().get(clients::LOOK_AHEAD) {
                 clients.prefetch(*client, response);
             }
-            let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
             response.on_probation |= is_on_probation;
             note_stage("answered", *client, response.id);
             clients.reply_in_place(*client, response);
         }
-        self.effects.clear();
+        self.machine.replies().clear();
         Ok(peers_due)
     }
 

@@ -1,5 +1,6 @@
 //! The threads that drive a machine.
 
+mod assistant;
 pub(crate) mod driver;
 pub(crate) mod mailbox;
 pub(crate) mod member;

@@ -229,6 +229,7 @@ impl World {
         machine.handle_format(host.disk.image.format);
         machine.want_shards(Some(shards));
         machine.handle_crowding(is_crowded);
+        machine.employ(Box::new(Vec::new()));
         machine.note_space(space);
         // A simulated machine leaves for good in the step in which it is removed.
         machine.allow_farewell();
@@ -474,7 +475,9 @@ impl World {
         process.poll_at = Time::NEVER;
         let mut effects = Vec::new();
         process.machine.handle_time_of_day(TimeOfDay(World::time_of_day(now).0.saturating_add_signed(error)));
-        process.machine.poll_messages(process.clock.read(now), &mut effects);
+        if process.machine.divide_turn() {
+            process.machine.poll(process.clock.read(now), &mut effects);
+        }
         let wake = process.machine.poll(process.clock.read(now), &mut effects);
         let alarm_at = process.clock.reaches(wake).max(now + Duration::from_micros(1));
         if std::mem::replace(&mut process.alarm_at, alarm_at) != alarm_at {

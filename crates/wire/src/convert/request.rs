@@ -83,6 +83,16 @@ impl Request {
         }
     }
 
+    /// Does the same into a box. Allocating first lets the request be written in its place.
+    #[inline(always)]
+    pub fn decode_boxed(payload: &[u8]) -> Result<Box<Request>, WireError> {
+        let place = Box::new_uninit();
+        match shortcut::read_request(payload, Bytes::copy_from_slice) {
+            Some(request) => Ok(Box::write(place, request)),
+            None => Ok(Box::write(place, Request::decode_generally(Bytes::copy_from_slice(payload))?)),
+        }
+    }
+
     #[inline(never)]
     pub(super) fn decode_generally(payload: Bytes) -> Result<Request, WireError> {
         let proto::Request {

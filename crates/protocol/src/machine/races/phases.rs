@@ -38,7 +38,8 @@ fn a_busy_leader_sends_its_entry_and_its_round_before_it_serves_any_read() {
     trio.submit(leader, put("new"));
     trio.submit(leader, get());
     let (now, mut first, mut second) = (trio.now(leader), Vec::new(), Vec::new());
-    assert!(trio.machine_mut(leader).poll_messages(now, &mut first));
+    assert!(trio.machine_mut(leader).divide_turn());
+    trio.machine_mut(leader).poll(now, &mut first);
     assert!(sends(&first, |message| matches!(message, ReplicaMessage::Confirm(..))));
     assert!(sends(
         &first,
@@ -52,6 +53,5 @@ fn a_busy_leader_sends_its_entry_and_its_round_before_it_serves_any_read() {
 #[test]
 fn a_machine_with_little_work_polls_once_in_a_turn() {
     let (mut trio, leader) = serving(5);
-    let now = trio.now(leader);
-    assert!(!trio.machine_mut(leader).poll_messages(now, &mut Vec::new()));
+    assert!(!trio.machine_mut(leader).divide_turn());
 }

@@ -224,7 +224,6 @@ pub fn answer(
     let is_step = |ending: &Ending| matches!(ending, Ending::Cleared(_));
     let forgotten = |reason: Explanation| Applied::Done(Outcome::failed(FailureKind::Forgotten, reason));
     let is_hearsay = matches!(&verdict, Verdict::AlreadyApplied(first) if state.ledger.sessions.is_hearsay(attempt, key, first));
-    let applied = if is_hearsay { Applied::Hearsay } else { Applied::Done };
     let ending = match verdict {
         Verdict::New => ending,
         Verdict::AlreadyApplied(_) if planted!(RetryIsJudgedAfresh) => ending,
@@ -249,7 +248,7 @@ pub fn answer(
             );
         }
     };
-    applied(match ending {
+    let outcome = match ending {
         Ending::Revised(revision) if attempt.wants_revision => Outcome::Revised(revision),
         Ending::Written | Ending::Revised(_) => Outcome::Written,
         Ending::Kept => Outcome::Kept,
@@ -257,5 +256,6 @@ pub fn answer(
         Ending::Cleared(cursor) => {
             Outcome::Cleared { cursor: cursor.map(|key| Bytes::copy_from_slice(&key)) }
         }
-    })
+    };
+    if is_hearsay { Applied::Hearsay(outcome) } else { Applied::Done(outcome) }
 }

@@ -112,7 +112,7 @@ impl Replica {
             ops::commands(&encoded)
                 .filter(|it| !is_dropped(it))
                 .for_each(|it| codec::encode_into(&it, &mut chosen));
-            apply::entry(index, if word == Doubtful::Drop { &chosen } else { &encoded }, core, None, env);
+            apply::entry(index, if word == Doubtful::Drop { &chosen } else { &encoded }, core, env);
         }
         core.last_change = last_change;
         core.stasher.is_durable().then_some(())
@@ -121,7 +121,12 @@ impl Replica {
     /// Returns `None` unless the whole log is on the disk, so that the rest of it can be applied at once.
     fn apply_committed(&mut self, env: &mut Env) -> Option<()> {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
-        apply::committed(apply::Pace::AtOnce, &mut self.core, None, &self.snapshots, env);
+        apply::Stint::new(apply::Pace::AtOnce, &self.core, env).finish(
+            &mut self.core,
+            None,
+            &self.snapshots,
+            env,
+        );
         let consensus = &self.core.consensus;
         (consensus.is_synced() && consensus.applied().index == consensus.committed()).then_some(())
     }

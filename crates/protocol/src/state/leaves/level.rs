@@ -26,10 +26,7 @@ impl LevelNodes {
         for (&(key, visit), finger) in visits.iter().zip(self.slots.fingers_on_floors(&keys)) {
             let Some(finger) = finger else { continue };
             let node = &self.slots.at(finger).expect("just found").node;
-            prefetch(&node.header);
-            prefetch(&node.body);
-            prefetch(&node.leaving);
-            prefetch(&node.ext);
+            prefetch(node);
             nodes.push((node, key, visit));
             self.expected.push(finger);
         }

@@ -202,7 +202,7 @@ impl Connection {
         now: Instant,
         scratch: &mut [u8],
         meter: &mut Meter,
-        mut take: impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
+        mut take: impl FnMut(Box<Request>, Appetite, &mut Meter) -> Option<Response>,
     ) -> io::Result<()> {
         while self.deferred.any_waits() && self.has_room() {
             let request = self.deferred.resume().expect("one waits");
@@ -224,7 +224,7 @@ impl Connection {
             // Nearly all are small, and are decoded where they lie.
             if self.skipped.is_none()
                 && let Some((payload, len)) = self.stream.peek_frame(PETTY_REQUEST_BYTES)
-                && let Ok(request) = Request::decode_copy(payload)
+                && let Ok(request) = Request::decode_boxed(payload)
             {
                 self.stream.pass_frame(len);
                 self.pass_on(request, meter, &mut take);
@@ -238,7 +238,7 @@ impl Connection {
             let refusal = match frame {
                 Frame::Whole(frame) => match self.decode(frame) {
                     Ok((request, has_room)) if has_room || request.op == Op::Ping => {
-                        self.pass_on(request, meter, &mut take);
+                        self.pass_on(Box::new(request), meter, &mut take);
                         continue;
                     }
                     Ok((request, _)) => refuse_over_allowance(request.id),
@@ -255,13 +255,13 @@ impl Connection {
         Ok(())
     }
 
-    /// Gives the request to `take`, unless it can be answered here. A request is large, so this moves it only once.
+    /// Gives the request to `take`, unless it can be answered here.
     #[inline(always)]
     fn pass_on(
         &mut self,
-        mut request: Request,
+        mut request: Box<Request>,
         meter: &mut Meter,
-        take: &mut impl FnMut(Request, Appetite, &mut Meter) -> Option<Response>,
+        take: &mut impl FnMut(Box<Request>, Appetite, &mut Meter) -> Option<Response>,
     ) {
         let answer_bytes = self.note_request(&request.op);
         if let Op::Ping = request.op {

@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use rightlink_wire::Request;
+use bytes::Bytes;
+use rightlink_wire::{Op, Request, Scan};
 
 use super::connection::PETTY_REQUEST_BYTES;
 use crate::net::listener::{Charge, Share};
@@ -33,7 +34,7 @@ impl DeferredReads {
         let mut charge = share.map(Share::open_charge);
         if charge.as_mut().is_none_or(|charge| charge.admit(KEPT_BYTES)) {
             self.in_flight
-                .insert(request.id, Box::new(KeptRead { request: request.clone(), _charge: charge }));
+                .insert(request.id, Box::new(KeptRead { request: copy_of(request), _charge: charge }));
         }
     }
 
@@ -52,10 +53,19 @@ impl DeferredReads {
     }
 
     /// Returns the read that has waited longest, to be passed on again.
-    pub fn resume(&mut self) -> Option<Request> {
+    pub fn resume(&mut self) -> Option<Box<Request>> {
         let read = self.waiting.pop_front()?;
-        let request = read.request.clone();
+        let request = Box::new(copy_of(&read.request));
         self.in_flight.insert(request.id, read);
         Some(request)
     }
+}
+
+/// Copies a scan's bounds too. If they were shared, two threads would count the references to each.
+#[inline]
+fn copy_of(request: &Request) -> Request {
+    let Request { op: Op::Scan(scan), seen, validity, scope, .. } = request else { return request.clone() };
+    let (from, to) = (Bytes::copy_from_slice(&scan.from), scan.to.as_deref().map(Bytes::copy_from_slice));
+    let (seen, validity, scope) = (seen.clone(), validity.clone(), scope.clone());
+    Request { op: Op::Scan(Scan { from, to, ..*scan }), seen, validity, scope, ..*request }
 }

@@ -14,6 +14,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 use super::connection::{Appetite, Arrival};
+use super::incoming::Incoming;
 use super::room::{ROOMS_A_SHARD, room_of};
 use crate::runtime::mailbox::Mailbox;
 
@@ -26,7 +27,7 @@ const MAX_UNWRITTEN_BYTES: usize = 64 << 20;
 const MODEST_PARTY_BYTES: usize = 1 << 20;
 const SMALL_REPLY_BYTES: usize = 1024;
 
-pub type Requests = VecDeque<(ClientId, Request)>;
+pub type Requests = VecDeque<(ClientId, Incoming)>;
 pub type Replies = VecDeque<(ClientId, Response)>;
 
 /// The queues of all a node's shards and rooms.
@@ -50,7 +51,7 @@ pub struct Exchange {
 
 struct ShardQueues {
     /// It is bounded by the rooms, which refuse requests while many are `waiting`.
-    requests: Mailbox<(ClientId, Request)>,
+    requests: Mailbox<(ClientId, Incoming)>,
     /// Counts those too that the shard has taken from its mailbox and not yet queued.
     waiting: AtomicUsize,
     /// Its part of [`Exchange::value_bytes`].
@@ -72,7 +73,7 @@ impl Exchange {
     pub(super) fn add_shard(
         &self,
         shard: usize,
-        requests: Mailbox<(ClientId, Request)>,
+        requests: Mailbox<(ClientId, Incoming)>,
         rooms: Vec<RoomQueues>,
     ) {
         let queues = ShardQueues {
@@ -260,9 +261,9 @@ impl Dispatcher {
 
     /// Takes a request that was [admitted](Dispatcher::admit).
     #[inline]
-    pub fn push(&mut self, shard: usize, client: ClientId, request: Request) {
+    pub fn push(&mut self, shard: usize, client: ClientId, request: Box<Request>) {
         self.batches[shard].added += 1;
-        self.batches[shard].requests.push_back((client, request));
+        self.batches[shard].requests.push_back((client, Incoming::new(client, request)));
     }
 }
 

@@ -26,10 +26,10 @@ struct Machine {
     clients: Clients,
     driver: EventLoop,
     quota: Quota,
-    served: Vec<(ClientId, Request)>,
+    served: Vec<(ClientId, super::Incoming)>,
     /// While the leader is late, requests pile up in `unanswered`.
     is_late: bool,
-    unanswered: VecDeque<(ClientId, Request)>,
+    unanswered: VecDeque<(ClientId, super::Incoming)>,
 }
 
 struct Caller {

@@ -12,6 +12,7 @@ mod dispatch;
 mod forecast;
 #[cfg(test)]
 mod hoarding;
+mod incoming;
 mod incomplete;
 mod io_thread;
 mod lending;
@@ -25,12 +26,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use rightlink_protocol::{ClientId, large_value_bytes};
-use rightlink_wire::{Request, Response};
+use rightlink_protocol::{ClientId, Queued};
+use rightlink_wire::Response;
 
 pub use self::connection::Arrival;
 use self::dispatch::{Dispatcher, Outbox, Requests};
 pub use self::dispatch::{Exchange, MAX_QUEUE};
+pub use self::incoming::Incoming;
 use self::io_thread::{IoThread, Shared};
 pub use self::lending::IoThreads;
 use self::lending::{IoTime, Lending};
@@ -57,7 +59,7 @@ pub struct Clients {
     total_work: Duration,
     mean_work: Duration,
     /// The requests that other threads have read for this shard.
-    requests: Mailbox<(ClientId, Request)>,
+    requests: Mailbox<(ClientId, Incoming)>,
     /// What the driver's queue held after the last [`Clients::receive`].
     received: usize,
     received_bytes: usize,
@@ -177,7 +179,7 @@ impl Clients {
     /// Does the same for a caller that has moved some to another queue, where so many `queued_bytes` of their large values still wait.
     pub fn receive_beside(&mut self, queued_bytes: usize, queue: &mut Requests) {
         let bytes_from = |first, queue: &Requests| -> usize {
-            queue.range(first..).map(|(_, request)| large_value_bytes(&request.op)).sum()
+            queue.range(first..).map(|(_, request)| request.value_bytes()).sum()
         };
         let Shared { exchange, shard, .. } = &*self.shared;
         // A long queue of small requests is not gone through in every turn.
@@ -277,7 +279,7 @@ mod tests {
     use std::thread;
 
     use bytes::{Bytes, BytesMut};
-    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, frame};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, Request, frame};
 
     use super::*;
     use crate::net::listener::{Party, Quota};
@@ -326,7 +328,7 @@ mod tests {
         };
         let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
 
-        let (mut queue, deadline) = (VecDeque::<(_, Request)>::new(), Instant::now() + PATIENCE);
+        let (mut queue, deadline) = (VecDeque::<(_, Incoming)>::new(), Instant::now() + PATIENCE);
         while queue.iter().filter(|(_, request)| matches!(request.op, Op::Get { .. })).count() < senders.len()
         {
             assert!(Instant::now() < deadline, "a lookup was refused");
@@ -334,7 +336,7 @@ mod tests {
             clients.receive(&mut queue);
             clients.flush();
         }
-        let bytes = queue.drain(..).map(|(_, request)| large_value_bytes(&request.op)).sum();
+        let bytes = queue.drain(..).map(|(_, request)| request.value_bytes()).sum();
         clients.receive(&mut queue);
         assert_eq!(clients.exchange().value_bytes.load(Relaxed), 0);
         bytes
@@ -367,7 +369,7 @@ mod tests {
             let (before, deadline) = (queue.len(), Instant::now() + PATIENCE);
             while !queue
                 .range(before..)
-                .any(|(_, request): &(_, Request)| matches!(request.op, Op::Get { .. }))
+                .any(|(_, request): &(_, Incoming)| matches!(request.op, Op::Get { .. }))
             {
                 assert!(Instant::now() < deadline, "a lookup was refused");
                 clients.wait(&mut driver, Some(Instant::now() + Duration::from_millis(1)));
