@@ -11,8 +11,10 @@ use crate::Format;
 use crate::ops::{Command, Proposals};
 use crate::state::GroupState;
 
-/// The figure is worked out again when so many records have been read or sent as make one part in so many of it.
+/// The figure is worked out again when so many records have been read or sent as make one part in so many of it, or the longest
+/// step. So it falls every few seconds even in a large group that gives way to clients.
 const STEPS: u64 = 64;
+const LONGEST_STEP: u64 = 16_384;
 
 #[derive(Default)]
 pub struct Countdown {
@@ -30,7 +32,8 @@ impl Countdown {
         proposals: &mut Proposals,
     ) {
         let logged = state.ledger.ext.records_to_index;
-        let is_due = self.counted_at.is_none_or(|last| work.abs_diff(last) > logged.unwrap_or(0) / STEPS);
+        let step = (logged.unwrap_or(0) / STEPS).min(LONGEST_STEP);
+        let is_due = self.counted_at.is_none_or(|last| work.abs_diff(last) > step);
         if is_due && state.ledger.format() >= Format::V11 {
             self.counted_at = Some(work);
             let left = count();
