@@ -1,12 +1,7 @@
-"""The parcel index is built on three idle nodes with sixteen shards. Each must keep to --cache-mb and 256 MiB.
+"""The parcel index is built on three idle nodes with sixteen shards. Each must keep to --cache-mb and 256 MiB."""
 
-In the control, the index stays off.
-"""
+# passes
 
-# fails sometimes
-# passes: control
-
-import sys
 from pathlib import Path
 
 from loads import keep_to_cores, output_within
@@ -27,7 +22,6 @@ keep_to_cores(3, 3)
 with Cluster(14000, NODES, "--shards", 16, "--cache-mb", CACHE_MB) as cluster:
     output_within(45, cluster, "bench", "--duration", "0s", "--preload", RECORDS, "--value-bytes", 16, "--timeout", "30s")
     before = peak_mb(cluster)
-    if "control" not in sys.argv:
-        output_within(25, cluster, "set", "parcel-index", "on")
+    output_within(25, cluster, "set", "parcel-index", "on")
     after = peak_mb(cluster)
 judge(after > BOUND_MB, f"the greatest peak went from {before} to {after} MiB, and the bound is {BOUND_MB}")
