@@ -41,5 +41,6 @@ mod thrifty;
 mod trail;
 mod trio;
 mod unshown_receipts;
+mod upkeep;
 mod votes;
 mod writes;
