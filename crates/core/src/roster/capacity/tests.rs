@@ -10,11 +10,15 @@ const MIB: u64 = 1 << 20;
 
 /// Returns a cluster of four hosts with one disk each, whose groups have these sizes, and whose disks take so much more.
 fn cluster(nodes: u64, shards: usize, size: impl Fn(GroupId) -> u64, headroom: u64) -> Roster {
+    cluster_on(4, nodes, shards, size, headroom)
+}
+
+fn cluster_on(hosts: u64, nodes: u64, shards: usize, size: impl Fn(GroupId) -> u64, headroom: u64) -> Roster {
     let node = |n: u64| {
-        let address = format!("host{}:{}", n % 4, n + 1).into();
+        let address = format!("host{}:{}", n % hosts, n + 1).into();
         (Applicant { address, zone: String::new(), start: Start(n) }, shards)
     };
-    let founders = Applicant::with_shards(&Vec::from_iter((0..4 * nodes).map(node)));
+    let founders = Applicant::with_shards(&Vec::from_iter((0..hosts * nodes).map(node)));
     let mut roster = Roster::found(ClusterId(1), Settings::default(), &founders);
     let report = |&id: &MachineId| {
         let own = roster.tree_groups().filter(|(_, entry)| entry.members.contains(&id));
@@ -63,7 +67,8 @@ fn a_repair_uses_the_free_space_of_a_shared_disk_only_once_and_leaves_some_for_p
 /// Bug 841.
 #[test]
 fn the_drain_of_a_node_that_is_not_missing_yet_does_not_count_on_the_room_of_its_files() {
-    let (mut before, dead) = (cluster(2, 1, |_| 10 * MIB, 1000 * MIB), MachineId(1));
+    // With three hosts, the neighbour is the first choice for all its seats.
+    let (mut before, dead) = (cluster_on(3, 2, 1, |_| 10 * MIB, 1000 * MIB), MachineId(1));
     for id in Vec::from_iter(before.sharing_disk_with(dead)) {
         let space = Space { headroom: 25 * MIB, ..before.machines[&id].ext.space.unwrap() };
         before.apply_all([Change::Measure(id, Measurements { space, groups: Vec::new() })]);
