@@ -190,7 +190,7 @@ impl Balancer {
             // Only the receiver knows what it has promised to other givers.
             Reason::Fuller => fullness(env).calls_for_copy(&bid.giver, &own, bid.bytes),
             Reason::Following => true,
-            _ => own.takes_edges && (bid.bytes == 0.0 || !own.ext.is_nearly_full),
+            _ => own.takes_edges,
         };
         if !is_welcome || (bid.bytes > 0.0 && self.intake_bytes + bid.bytes > INTAKE_BYTES) {
             return false;
@@ -408,10 +408,7 @@ impl Balancer {
         let is_steady = env.health.is_fit(env.now) && (is_sound || self.lacks_member(env));
         let followers = members.iter().filter_map(|&member| core.mates.live(member, env));
         let follower_steal_percent = followers.map(|mate| mate.ext.steal_percent).min().unwrap_or(0);
-        let is_nearly_full = env.health.is_nearly_full
-            || members
-                .iter()
-                .any(|&member| core.mates.live(member, env).is_some_and(|mate| mate.ext.is_nearly_full));
+        let is_nearly_full = core.mates.is_any_nearly_full(core, env);
         let mut load = Load {
             group,
             leader: env.me,

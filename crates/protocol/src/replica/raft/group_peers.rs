@@ -155,6 +155,13 @@ impl GroupPeers {
         self.standings.keys().filter_map(|&mate| self.live(mate, env)).any(|mate| mate.ext.is_history_at_risk)
     }
 
+    /// Whether this machine or another member should be given no more records for the sake of balance.
+    pub fn is_any_nearly_full(&self, core: &Core, env: &Network) -> bool {
+        let mut mates =
+            env.roster.members_of(core.state.group()).iter().filter_map(|&member| self.live(member, env));
+        env.health.is_nearly_full || mates.any(|mate| mate.ext.is_nearly_full)
+    }
+
     /// Whether some mate with a sound disk needs a pause in sealing.
     pub fn lags_any_in_layouts(&self, env: &Network) -> bool {
         let mut mates = self.standings.keys().filter_map(|&mate| self.live(mate, env));
