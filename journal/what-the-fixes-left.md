@@ -27,5 +27,4 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 - The seeded model of merges makes its backups at rest, so it does not catch bug 717. The seeds' judge of snapshots looks for gaps only in the healed cluster.
 - Copies, sealing, counts and purges are not in the machine's budget for background work.
 - Seven seeds that failed at `d796e2ab` now pass, but only because the protocol has changed. They were not traced: 77000440, 71000463, 71000004, 72000193 (`--kind shard`), 4471100007, 4471100044 and 4471100552.
-- The expected failure of bug 661 replays three seeds, so any change of the protocol may hide it.
 - No fix's cost was timed, apart from those of bugs 796 to 799. `bench` now reads all of its depots first, which warms the caches, so a measurement needs `--beside-real-records`.

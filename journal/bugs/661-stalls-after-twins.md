@@ -1,6 +1,6 @@
 # Bug 661: a group stops, or a drain does not end, after a machine has had twins
 
-Status: open. No answer was wrong, and no acknowledged record was lost. Only the simulator has shown it, in three of 10,000 new seeds on `80153f6c`. There are two causes, and no fix has been tried for either.
+Status: partly fixed. The two groups no longer stop, and the drain is still open. No answer was wrong, and no acknowledged record was lost. Only the simulator has shown it, in three of 10,000 new seeds on `80153f6c`. There are two causes.
 
 | Seed | What stayed wrong | What `status` advised | After that |
 |---|---|---|---|
@@ -30,6 +30,12 @@ The trace has no line for keeping a replica or setting it aside, so those two st
 
 `status` says that both machines run on an empty or an old disk, and that writes may be gone. For the lagging member that misleads, since no fault had touched its disk.
 
+### The fix
+
+A kept replica is not set aside beside a leader of its own term that shows no other history. It follows that leader, and the finding is withdrawn. `a_kept_replica_that_only_lags_behind_its_own_leader_is_not_set_aside` in `races/forks/vouched.rs` shows it, and both seeds pass. By then only 88306515 still failed without the fix.
+
+We first demanded a sound majority of the other members in the leader's term. With that, four tests' replicas were never set aside, and the seeds were not examined. We did not trace why.
+
 ## The drain: one of two electors is gone
 
 The cluster was founded with two machines. At 0.52 s an empty twin took m1's address, and the original computer was later scrapped with its watermark.
@@ -40,4 +46,4 @@ The store's part is that `status` gives no way out. Every key was served, and it
 
 **Wrong guess.** The first reading suspected the scrapped twin of m4. But m4 had left the cluster, and was in neither list.
 
-**Test.** `known_661_*` in `crates/sim/tests/sim/seeds.rs` replays the three seeds, so a change to the protocol may hide the bug.
+**Test.** `crates/scenario/scripts/known-661-drain-after-a-founder-is-replaced.txt` shows the drain, and is expected to fail. Changes of the protocol had hidden it in its seed.

@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** reading the fix of [bug 716](716-follower-misses-tables.md).
 
-**How it showed.** With three of the roster's five members out of reach, an increment and a full backup both exited with 0. Those three could have been making tables or revoking names. The test stops them, and so shows the claim and not a missing table.
+**How it showed.** With three of the roster's five members out of reach, an increment and a full backup both exited with 0. Those three could have been making tables or revoking names. The test stops them, and so shows the claim and not a missing table. An older case, `41-merge-of-a-majority-that-ran-on.py`, took such a backup from two machines that were cut off while the rest went on, and now needs `--partial`.
 
 **Cause.** After a quarter of the timeout the newest roster at hand stood in for the confirmed one, on the ground that a group without a majority changes nothing. But a backup cannot tell a dead majority from one that it cannot reach.
 

@@ -41,12 +41,6 @@ fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
 }
 
 #[test]
-#[should_panic(expected = "these seeds failed")]
-fn known_661_a_cluster_mends_once_its_twins_are_gone() {
-    assert_all_pass([88300649, 88304880, 88306515].into_iter());
-}
-
-#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
         let [first, second] = [(); 2].map(|()| seed::run(seed, Detail::Everything));

@@ -69,7 +69,7 @@ impl ReplicaHeartbeat {
 
 impl Replica {
     /// Whether the group is led by a replica with another history, on a membership no older than this one's.
-    fn has_forked_from_leader(&self, env: &Network) -> bool {
+    pub(super) fn has_forked_from_leader(&self, env: &Network) -> bool {
         let generation = self.core.consensus.membership().generation;
         let mut leaders = self.core.mates.live_leaders(generation, env);
         leaders.any(|leader| leader.shows_fork(&self.core) || leader.stays_foreign(&self.core))

@@ -9,6 +9,7 @@
 use rightlink_tree::{Fences, Level};
 
 use crate::env::Env;
+use crate::message::heartbeat::ReplicaHeartbeat;
 use crate::replica::Replica;
 use crate::state::GroupMeta;
 
@@ -48,7 +49,14 @@ impl Replica {
             && env.roster.recovery().is_none();
         let generation = may_begin.then(|| self.core.consensus.membership().generation)?;
         let leaders = self.core.mates.live_leaders(generation, env);
-        leaders.filter(|leader| !leader.leads_in_vain).map(|leader| leader.bytes).min()
+        // Its own vote may have elected a leader that has no other follower. If that has its history, the finding will be withdrawn.
+        let may_need_it = |leader: &ReplicaHeartbeat| {
+            leader.term == self.core.consensus.term() && !self.has_forked_from_leader(env)
+        };
+        leaders
+            .filter(|leader| !leader.leads_in_vain && !may_need_it(leader))
+            .map(|leader| leader.bytes)
+            .min()
     }
 
     fn stash_everything(&mut self) {

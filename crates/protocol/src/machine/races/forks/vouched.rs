@@ -334,6 +334,25 @@ fn a_kept_replica_stays_as_it_is_while_its_group_does_not_serve() {
     assert_eq!((trio.proof(FORKED), trio.nodes(FORKED)), (ProofStatus::Forked, kept));
 }
 
+/// Bug 661. The finding stands for that of a mate on an old disk, which takes a member that lags for one of another history.
+#[test]
+fn a_kept_replica_that_only_lags_behind_its_own_leader_is_not_set_aside() {
+    let mut trio = Trio::new();
+    let [leader, lagging, _] = trio.roles();
+    trio.write(leader, "old");
+    trio.run_ms(2000);
+    trio.hold(move |packet| packet.to == lagging && packet.is(Kind::Append));
+    trio.write(leader, "right");
+    trio.run_ms(200);
+    let machine = trio.machine_mut(lagging);
+    machine.replicas.get_mut(GROUP).unwrap().keep(&mut machine.env.storage);
+    trio.run_ms(1000);
+    assert_eq!(trio.proof(lagging), ProofStatus::Forked, "it has dropped its replica");
+    trio.hold(|_| false);
+    demand_true_copy(&mut trio, lagging);
+    assert_eq!(trio.machine(lagging).status().unsalvaged, []);
+}
+
 /// Expected to fail (bug 567). Only one machine goes back, but it takes a member that lags for a later disk of another history.
 #[test]
 #[should_panic(expected = "the group stays down, and the member is Forked")]
