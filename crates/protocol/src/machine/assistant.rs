@@ -65,5 +65,7 @@ pub(super) fn poll_replicas(
 fn is_worth_lending(replicas: &BTreeMap<GroupId, Box<Replica>>, env: &Env) -> bool {
     let enough = env.limits.apply_bytes / WORTH_LENDING_DIVISOR;
     let bytes = || replicas.values().map(|replica| replica.backlog_bytes(enough)).sum::<usize>();
-    env.load.phases.present() != Phase::Messages && !env.is_crowded && bytes() >= enough
+    // Where cores are short the assistant would only take this thread's, or lose its own while this one waits for it.
+    let has_core = !env.is_crowded && !env.health.is_cpu_contended();
+    env.load.phases.present() != Phase::Messages && has_core && bytes() >= enough
 }

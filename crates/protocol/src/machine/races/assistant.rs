@@ -45,6 +45,16 @@ fn burst(trio: &mut Trio, leader: MachineId, writes: u32) {
 }
 
 #[test]
+fn a_follower_that_is_short_of_cores_lends_out_nothing() {
+    let mut trio = Trio::new();
+    let [leader, assisted, _] = trio.roles();
+    let commands = employ(&mut trio, assisted);
+    trio.machine_mut(assisted).handle_cpu_use(0.45, 0.5);
+    burst(&mut trio, leader, 1000);
+    assert_eq!(commands.load(Relaxed), 0);
+}
+
+#[test]
 fn a_follower_lends_out_a_burst_and_ends_with_the_same_leaves() {
     let mut trio = Trio::new();
     let [leader, assisted, alone] = trio.roles();
