@@ -20,7 +20,7 @@ This is where that thread's time went at `c118a7c9`, in one profile of three sat
 
 | Option | The most that it gives | Verdict |
 |---|---|---|
-| Apply followers' entries on a second thread, while the first polls the leaders. The two borrow different replicas, so it needs no lock, and the simulator can run them in turn | 1.27 times, if both halves of every turn were equally long | No. A turn is half a millisecond, and would wait for a second core in each |
+| Apply followers' entries on a second thread, while the first polls the leaders. The two borrow different replicas, so it needs no lock, and the simulator can run them in turn | 1.27 times, if both halves of every turn were equally long | No. A turn is half a millisecond, and would wait for a second core in each. It was [built later](second-thread.md) |
 | Serve confirmed reads on the I/O threads | 1.4 times | No. Nine reads in ten are of leaves that are still being written, and a read also changes the cache |
 | Divide one `Machine`'s replicas among threads | The number of groups, which is six | No. `Env` shares the log, the cache and the peers among them all, so this ends as the next row |
 | **Several whole `Machine`s in one process** | Six processes served 1.25 times as much as three on 8 cores, and fifteen 1.5 times as much on 18, at `53923e61` | Built, for few large hosts |
