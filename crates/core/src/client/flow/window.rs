@@ -7,6 +7,8 @@
 //!   Only the machine can tell a queue from a slow link or disk, which takes any number of requests at once.
 //! - **Three quarters of the timeout.** This bounds a queue that no machine sees, such as one in the network.
 //!
+//! No window asks for more than [`ANSWERS_BYTES`] at a time, however few requests that is.
+//!
 //! A window begins small, and doubles in each round trip in which it is used, as in TCP's slow start. It also doubles while no
 //! answer comes at all, since a link that has become slow must be filled before the calls expire. But while other answers tell of
 //! long queues, silence is taken for one more.
@@ -24,6 +26,8 @@ use crate::client::backoff::Overload;
 /// Each window has this many more than its share of the delay, as in FAST TCP. So the windows of clients that compete
 /// converge on equal sizes, and none closes.
 const SLACK: f64 = 8.0;
+/// A machine leaves further requests in their socket, where it cannot tell that they have expired, and would serve them in vain.
+const ANSWERS_BYTES: f64 = (8 << 20) as f64;
 /// A new window has this share of its largest size, but at least so many places.
 const FIRST_SIZE: (f64, f64) = (1.0 / 16.0, 256.0);
 /// That is divided by the number of windows in use, down to this share of it. A surge fills all the windows of all clients before
@@ -73,6 +77,8 @@ struct Window {
     depth: usize,
     /// The size that it called for, if it told of a queue.
     fits: Option<f64>,
+    /// A moving average of the answers' bytes for each place.
+    answer_bytes: Option<f64>,
     /// When any of its operations was last served, or it began to have some in flight.
     quiet_since: Time,
     /// When successes last began to come after a stall. A delay counts only from then.
@@ -97,7 +103,8 @@ pub struct Place {
 #[derive(Clone, Copy)]
 pub enum Feedback {
     /// The operation was served at the first attempt, by a machine at which requests are `queued` for so long.
-    Served { queued: Duration },
+    /// The answer has so many `bytes`.
+    Served { queued: Duration, bytes: usize },
     /// It was served at a later attempt.
     Retried,
     /// The machine had no room for it.
@@ -149,8 +156,8 @@ impl Windows {
     }
 
     pub fn release(&mut self, now: Time, flow: Flow, place: Place, feedback: Feedback) {
-        if matches!(feedback, Feedback::Served { queued } if queued >= 2 * QUEUE_TARGET) {
-            self.queues_until = now + QUEUES_LAST;
+        if let Feedback::Served { queued, .. } = feedback {
+            self.handle_queue(now, queued);
         }
         let queues_until = self.queues_until;
         self.update(now, flow, |window| {
@@ -163,7 +170,12 @@ impl Windows {
             }
             match feedback {
                 Feedback::Served { .. } if flow.group.is_none() && place.number < window.served => {}
-                Feedback::Served { queued } => window.handle_served(now, &place, queued),
+                Feedback::Served { queued, bytes } => {
+                    let bytes = bytes as f64 / place.weight as f64;
+                    window.answer_bytes =
+                        Some(window.answer_bytes.map_or(bytes, |usual| usual + (bytes - usual) / 16.0));
+                    window.handle_served(now, &place, queued)
+                }
                 Feedback::QueueIsFull => window.size = window.size.min((window.taken as f64).max(SLACK)),
                 // In a queue that outlasts the timeout, most places are freed by failures. To fill those again would keep it so.
                 Feedback::Retried | Feedback::Other => {
@@ -173,8 +185,15 @@ impl Windows {
                     }
                 }
             }
-            window.size = window.size.min(largest(flow));
+            window.size = window.size.min(window.largest(flow));
         });
+    }
+
+    /// Notes for how long an answer says that requests are `queued`, even if nobody waits for it any more.
+    pub fn handle_queue(&mut self, now: Time, queued: Duration) {
+        if queued >= 2 * QUEUE_TARGET {
+            self.queues_until = now + QUEUES_LAST;
+        }
     }
 
     /// Notes that a route has been learned. Keys without one are forwarded from then on, and begin slowly like any others.
@@ -250,6 +269,10 @@ impl Window {
         if flow.group.is_some() { self.taken } else { self.taken.min((self.given - self.served) as usize) }
     }
 
+    fn largest(&self, flow: Flow) -> f64 {
+        largest(flow).min(ANSWERS_BYTES / self.answer_bytes.unwrap_or(0.0).max(1.0))
+    }
+
     fn places(&self, flow: Flow) -> usize {
         (self.size as usize).saturating_sub(self.in_flight(flow))
     }
@@ -261,7 +284,7 @@ impl Window {
             return self.size;
         }
         let doublings = overdue.div_duration_f64(SILENT_DOUBLING).min(32.0) as u32;
-        largest(flow).min(self.size * (1_u64 << doublings) as f64)
+        self.largest(flow).min(self.size * (1_u64 << doublings) as f64)
     }
 
     /// This shrinks with what is in flight, so refusing by it cannot keep it from being corrected.
@@ -331,7 +354,7 @@ fn silence_doubles_a_window_only_while_no_other_meets_a_queue() {
         windows.handle_route(now);
         let flow = |group| Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(group)) };
         let [_, place] = [1, 2].map(|group| windows.occupy(now, flow(group), 1, MEMORY));
-        windows.release(now + queued, flow(2), place, Feedback::Served { queued });
+        windows.release(now + queued, flow(2), place, Feedback::Served { queued, bytes: 0 });
         1 + windows.room(now + 2 * SILENT_DOUBLING, flow(1)).places
     };
     assert_eq!([Duration::ZERO, 3 * QUEUE_TARGET].map(room_after), [4096, 1024]);
@@ -344,9 +367,20 @@ fn failures_free_no_places_in_a_window_that_an_answer_has_called_too_large() {
     let flow = Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(1)) };
     let mut places = Vec::from_iter((0..1024).map(|_| windows.occupy(now, flow, 1, MEMORY)));
     let queued = Duration::from_secs(3);
-    windows.release(now + queued, flow, places.remove(999), Feedback::Served { queued });
+    windows.release(now + queued, flow, places.remove(999), Feedback::Served { queued, bytes: 0 });
     places.drain(..500).for_each(|place| windows.release(now + queued, flow, place, Feedback::Other));
     assert_eq!(windows.room(now + queued, flow).places, 0);
     places.into_iter().for_each(|place| windows.release(now + queued, flow, place, Feedback::Other));
     assert!((400..500).contains(&windows.room(now + queued, flow).places));
+}
+
+#[test]
+fn large_answers_keep_a_window_small_even_in_a_silence() {
+    let (mut windows, now) = (Windows::default(), Time::ZERO);
+    windows.handle_route(now);
+    let flow = Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(1)) };
+    let [_, place] = [(); 2].map(|()| windows.occupy(now, flow, 1, MEMORY));
+    let served = Feedback::Served { queued: Duration::ZERO, bytes: 64 << 10 };
+    windows.release(now + QUEUE_TARGET, flow, place, served);
+    assert_eq!(1 + windows.room(now + 10 * SILENT_DOUBLING, flow).places, 128);
 }

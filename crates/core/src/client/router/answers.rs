@@ -115,6 +115,8 @@ impl<T> Router<T> {
                 self.follow_move(slot, peer, route);
             }
             self.conclude(now, slot, &attempt, response);
+        } else {
+            self.admission.windows.handle_queue(now, Duration::from_millis(response.queue_millis.into()));
         }
         if !had_stamp && self.session.has_stamp(now) {
             self.announce(now, Event::Stamp);
@@ -196,9 +198,9 @@ impl<T> Router<T> {
             Outcome::Failed(_) => self.release_place(now, slot, Feedback::Other),
             _ if only_located => {}
             _ if !attempt.is_first => self.release_place(now, slot, Feedback::Retried),
-            _ => {
+            outcome => {
                 let queued = Duration::from_millis(response.queue_millis.into());
-                self.release_place(now, slot, Feedback::Served { queued });
+                self.release_place(now, slot, Feedback::Served { queued, bytes: outcome.payload_bytes() });
             }
         }
         let operation = &mut self.operations[slot.0];
