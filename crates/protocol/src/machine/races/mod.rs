@@ -4,6 +4,7 @@
 //! Here three real machines are driven by hand, and each test holds back exactly the messages that its race needs.
 
 mod assistant;
+mod absence;
 mod at_most_once;
 mod callers;
 mod collectors;
