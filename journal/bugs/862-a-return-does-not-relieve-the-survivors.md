@@ -21,4 +21,4 @@ Survivors that are over their limit give about an eighth of their time to the co
 
 ## Test
 
-`under_nine_tenths_of_the_survivors_limit_…` and `a_short_copy_does_not_give_way_to_a_backlog` in `crates/sim/tests/sim/returns.rs`, `a_sender_that_holds_back_…` in `crates/protocol/src/transfer/tests.rs`, and `a_copy_that_brings_relief_…` in `crates/core/src/base/overload/throttle.rs`.
+`under_nine_tenths_of_the_survivors_limit_…` in `crates/sim/tests/sim/returns.rs`, the two in `crates/protocol/src/machine/races/absence.rs`, `a_sender_that_holds_back_…` in `crates/protocol/src/transfer/tests.rs`, and `a_copy_that_brings_relief_…` in `crates/core/src/base/overload/throttle.rs`.

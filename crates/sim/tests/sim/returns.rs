@@ -6,8 +6,7 @@ use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{ClientKind, Costs, Crash, Fault, Injury, Setup, World};
-use rightlink_wire::{Op, Write};
+use rightlink_sim::world::{Costs, Crash, Fault, Injury, Setup, World};
 
 use crate::sweep::sweep;
 
@@ -90,25 +89,4 @@ fn under_nine_tenths_of_the_survivors_limit_no_request_waits_a_second_and_it_lea
         }
         world.check_history()
     })
-}
-
-/// The survivors' backlog ends only with the copy, which used to give way to it for half a minute.
-#[test]
-fn a_short_copy_does_not_give_way_to_a_backlog() -> Result<(), Violation> {
-    const MEBIBYTES: usize = 14;
-    let Limits { piece_bytes, copy_batch_bytes, .. } = Limits::default();
-    let (mut world, mut load) = loaded(1, Limits { piece_bytes, copy_batch_bytes, ..limits() }, RATE / 2)?;
-    world.inject(Fault::Crash(AWAY, Crash::Kill))?;
-    let client = world.add_client(ClientKind::Smart(world.machines()));
-    for number in 0..MEBIBYTES * 32 {
-        let write = Write::Put { key: format!("00-{number:04}").into(), value: vec![7; 32 << 10].into() };
-        world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.expect("two machines serve");
-    }
-    load.offer(&mut world, RATE / 4 * 5, 2 * SECOND)?;
-    world.inject(Fault::Restart(AWAY))?;
-    load.offer(&mut world, RATE / 4 * 5, 3 * SECOND / 2)?;
-    let replicas = world.machine(AWAY).expect("it is up").status().replicas;
-    let bytes: u64 = replicas.iter().map(|replica| replica.bytes).sum();
-    assert!(bytes > (MEBIBYTES << 20) as u64, "it has only {bytes} bytes");
-    Ok(())
 }
