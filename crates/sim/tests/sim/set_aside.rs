@@ -96,9 +96,20 @@ fn no_crash_while_a_replica_is_set_aside_loses_its_last_copies() -> Result {
 /// Bug 814. The keeper has room for a second copy of three groups, and not of all six. The world fails a run in which a disk overflows.
 #[test]
 fn no_more_replicas_are_set_aside_than_the_disk_can_hold_copies_of() -> Result {
+    set_aside_on_a_small_disk(Setup::default().seed)
+}
+
+/// About one seed in six fails.
+#[test]
+#[should_panic(expected = "these seeds failed")]
+fn known_870_no_cold_data_follows_the_copies_onto_that_disk() {
+    crate::sweep::sweep_for_known_bug(1..49, "was given more than", set_aside_on_a_small_disk);
+}
+
+fn set_aside_on_a_small_disk(seed: u64) -> Result {
     let settings = Settings { leaf_records: 8, leaf_bytes: 8 << 20, ..Settings::default() };
     let mut world =
-        World::new(Setup { settings, disk_bytes: &[4500 << 10, 1 << 30, 1 << 30], ..Setup::default() });
+        World::new(Setup { seed, settings, disk_bytes: &[4500 << 10, 1 << 30, 1 << 30], ..Setup::default() });
     world.await_groups()?;
     world.hold(Chore::Balance, 3600 * SECOND);
     put(&mut world, last_copies())?;

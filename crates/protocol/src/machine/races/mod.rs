@@ -3,8 +3,8 @@
 //! The simulator delays and loses whole envelopes at random, so it meets these once in hundreds of seeds, if at all.
 //! Here three real machines are driven by hand, and each test holds back exactly the messages that its race needs.
 
-mod assistant;
 mod absence;
+mod assistant;
 mod at_most_once;
 mod callers;
 mod collectors;
