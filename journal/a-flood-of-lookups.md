@@ -1,10 +1,12 @@
 # A flood of lookups by parcel
 
+*[The second attempt](#the-second-attempt) is what ships. The sections before it describe the first.*
+
 ## The problem
 
 On [1,000 nodes with full cores](ten-times-the-size.md#machines), lookups by parcel failed and took other requests with them. On [24 hosts](the-target-on-separate-machines.md#lookups-by-parcel), more load made the cluster serve fewer, and a lookup took 164 ms well below the peak.
 
-**The change below ends a collapse in the simulator, and [not the one of real nodes](#on-300-real-nodes).** So we took it out again, and it is [a patch](patches/windows-for-lookups.patch). It served fewer lookups in the one undisturbed pair of real runs, and could leave a machine's window at its least for good. Its test stays, and is expected to fail.
+**The change below ends a collapse in the simulator, and [not the one of real nodes](#on-300-real-nodes).** So we took it out again, and it is [a patch](patches/windows-for-lookups.patch). It served fewer lookups in the one undisturbed pair of real runs, and could leave a machine's window at its least for good.
 
 The simulator shows a collapse with twelve machines on two cores. Three things were missing, and other requests have all three.
 
@@ -87,3 +89,60 @@ Four or eight rounds at once, where there are two, gave 46 to 73 ms. That overla
 - Receiving a request still costs its machine time. With 200 clients that send 3,000 requests a second one by one to 24 machines on two cores, no lookup was answered and 7% of the others failed. Lookups by key did worse there: 2% were answered, and nearly all of the others failed.
 - A client sends all its lookups to one machine, whose thread then bounds them.
 - A machine never forgets its quickest search. If all its links become over 50 ms slower for good, its window stays at 16 until it restarts.
+
+## The second attempt
+
+The collapse also shows on 100 real nodes with four cores, and on three with cold values of 60 KB. So we built the two windows again, and mended what each run then showed.
+
+| Part | Why |
+|---|---|
+| A client's lookups are one more flow, which begins with 128 places | A client that knew no route began with 16,384 |
+| A machine's refusal cuts that window | In the simulator, clients refilled the places that refusals had freed. They sent 5,000 a second to be refused, and 96 were served |
+| A lookup is not repeated elsewhere while it is at most twice as slow as the last | Any silence of 120 ms repeated it. The simulator's floods took 1.5 attempts for each answer, and now take 1.1 to 1.2 |
+| The machine's queue is the [fair queue](admission.md), after the round | It brings shares, and refusals by deadline, with no new rule. Before the round, the window would release its lookups in bursts, and idle meanwhile |
+| The window goes by each search's time beyond the quickest of the same leader | One least time for all would take every far leader for a queue. The times are forgotten if the window stays small for 30 s |
+| Later pages go first within their caller's lane | With 200 callers of 16 pages each on a starved core, all lookups advanced together and many were refused halfway. That served 2.3 a second of 3.9, and the next build 3.3 of 3.7 |
+| [Cold reads take their turns before the disk](#cold-reads-of-large-values) | With the windows alone, lookups of one large scan served 3,900 to 4,800 a second, where the peak was over 12,000 |
+
+The limit of 512 lookups that read is now the window's largest size. The limit of 8,192 lookups, which refused whoever came, now refuses only a caller that has an even share of it.
+
+### Figures
+
+These are of a quiet 32-core EPYC, with files in memory and `rightlink bench --by-parcel 1`. The builds took turns, and no answer was wrong. "Before" is `e04f9ff2`, and "after" lacks only the bound on a window's bytes.
+
+| Load | Before: served a second | After |
+|---|---|---|
+| 3 nodes on 3 cores, cold scans of 60 KB, 20,000 offered | 4,650; 7,348; 8,505 | 15,728; 16,015; 16,859 |
+| The same, 170,000 offered | 15,112; 3,410; 16,346 | 14,665; 15,927; 16,726 |
+| There, the median refusal in ms | 3,080; 3,359; 3,113 | 45; 45; 43 |
+| 300 nodes on 16 cores, 100,000 offered | Not finished; 48,424; 58,081 | 37,649; 39,571; 74,001 |
+| The same, 800,000 offered | Not finished; 12,096; 5,794 | 40,310; 37,440; 64,297 |
+| There, the median refusal in ms | 11,993; 14,025 | 51; 47; 45 |
+| There, failures and p99 in ms of 200 inserts a second | 19 and 5,014; 0 and 643 | 0 and 241; 0 and 253; 0 and 119 |
+
+So the flood is served at 93 to 99% of the rate just above the peak on three nodes, and at 87 to 107% on 300. The steps below the flood on 300 nodes lasted 3 s, and their generator ran 1 to 9 s late with both builds, so **that peak is known only roughly.** Two of the three runs of the new build served less there than the old.
+
+In the simulator, a target wait of 150 ms served a fifth more than one of 80, and nearly doubled the inserts' p99. We took 100. A least window of 16 in place of 4 served no more, and raised that p99 from 160 to 270 ms.
+
+### Cold reads of large values
+
+A profile of the flood showed the disk's threads copying and hashing pages for nearly half of the time. A read whose page had come went to the back of its leader's queue, while the reads ahead of it began more fetches. The pages were dropped for want of memory, and read again: 1,280 reads for 576 values in a test.
+A fetched read is now answered at once, and a replica begins fetches only for about 4 MiB of answers. The wait in that queue is told to the client.
+
+That was not enough on a starved machine. Three nodes shared one core with 24 busy loops, which left time for about 450 reads of 60 KB a second, and were offered 5,000. These are single runs, of 20 s but for the first.
+
+| Build | Served a second | What we saw |
+|---|---|---|
+| Before | 267, in 10 s | |
+| With the turns before the disk | 212 | The leader did over four reads for each that was of use. Four clients had 1,024 each in their sockets, where a request's time does not run |
+| And failures free no places in a window that is too large | 130 | It was a wrong guess that this would do. Late answers counted as a silence, which doubled the windows |
+| And a window holds at most 8 MiB of answers, and late answers tell of their queue | 447 | Every failure was shed unsent |
+
+On three whole cores of a busy computer, the last step served 35,000 and 30,000 a second where the one before served 39,000 and 22,000, with a p99 of 42 and 59 ms against 174 and 295. So its cost at the peak, if it has one, is below that noise.
+
+### What still stands in the way
+
+- One client reads at most 8 MiB from one group in a round trip, which is 80 MB/s over 100 ms.
+- On 300 nodes the p99 of what is served in a flood is 2.6 to 3.2 s over a run of 6 s. We have not traced it, and did not run 1,000 nodes.
+- A client still sends all its lookups to one machine.
+- A flood of puts of 64 KiB served 2,500 a second where 3,500 were served below the peak, with 2.3 attempts for each. A leader's `OVERLOADED` does not cut the window, since the group's reads share it. Large writes would need a flow of their own.

@@ -64,3 +64,34 @@ Three nodes had a core each on a 32-core EPYC, with files in memory and a cache 
 | Cut off | 2,643,118; 837,878; 583,275 | 1,795,337; 111,518; 0 |
 
 So the new build shed less in each pair. Other benchmarks ran on the other cores, most of them during the first pair, in which both builds were slow before the fault. The queue's own part was not measured apart.
+
+## Beside `d796e2ab`, in an overload
+
+Three nodes shared two cores of a quiet EPYC, with files in memory, and 40 clients offered the standard mix. The builds took turns, each with its own client, and no answer was wrong.
+
+| | `d796e2ab` | With the fair queue and the earlier shedding |
+|---|---|---|
+| Served of 450,000 a second, in thousands | 279; 394; 414 | 387; 427; 420 |
+| Served of 3,500,000 | 315; 425; 448 | 365; 423; 453 |
+| There, the p99 of those in ms | 261; 199; 208 | 201; 222; 196 |
+| The median refusal over 8 s, in ms | 1,204; 1,163; 1,188 | 45; 46; 46 |
+| Refusals within 250 ms | 38%; 39%; 38% | 81%; 76%; 76% |
+| The p99 of 200 inserts a second beside it, none of which failed | 309; 214; 176 | 204; 301; 183 |
+
+So the fair queue costs nothing that we can see, and it stays. These callers had one address and no TLS, so they shared one lane, and the runs do not show what it gains.
+
+## Shedding before a deadline is missed
+
+The slow refusals above are those of the first timeout. The demand from before a backlog, which a queue lacked, is now kept as the client's *best pace* (`client/flow/best_pace.rs`).
+A fault leaves at most what that pace serves while it lasts. So a client that holds twice what it would serve in a whole timeout, and whose queues have grown for a second, is in an overload and sheds. At ten times the peak that is after about 1.5 s.
+
+| Case | Why it is not shed |
+|---|---|
+| A failover, or a fall in capacity | The best pace is from before it |
+| A scanner that meets a slow start | The pace counts only after 1,024 answers |
+| A cold start that is improving | The pace counts only once it has stopped rising for 750 ms |
+| One huge batch | Its queue does not keep growing |
+
+We considered refusing only the newest calls, and keeping the backlog in case the overload ends. That serves more of a short one, but needs a second way of shedding, and leaves those calls waiting for their whole timeout.
+
+**What still stands in the way** of refusing everything within 100 ms is that first second and a half, which is the other quarter of the refusals above. A milder overload takes longer, and must: twice the capacity for four seconds can all be served in time.

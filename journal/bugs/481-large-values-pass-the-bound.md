@@ -50,3 +50,5 @@ A fix would clip each page as it arrives, and not hold all of a leaf's pages at 
 
 **Later runs.** With [the fair queue](../admission.md), seven floods of 20 s kept to the bound of 320 MiB: two of a release build at 304 and 305, and five of a development build at 237 to 258. Nothing was aimed at the cause, so the bug stays open.
 We considered saving a large patch as several small pages, each clipped to its keys. But a repair takes each page above a damaged one for a later state, and pages of one moment would make it claim changes that were lost.
+
+A further attempt to show it failed. Thirteen floods of 10 to 35 s on release builds peaked at 185 to 303 MiB, of a bound of 320 for all but one, which took 222 of 264. Among them were late and random keys, busy loops on the same cores, and four shards. Their files were in memory, and none filled a disk. Nothing was changed for it.

@@ -22,4 +22,4 @@ Status: fixed.
 
 **Cost.** A lookup of many small scans takes a further step just after its machine has started or has read a large one. A replica has the disk read for about 4 MiB of large answers at a time, so a caller's cached read can wait behind its cold ones.
 
-**Tests.** `ten_times_the_peak_of_lookups_of_large_scans_serves_as_many_whole_answers` in `crates/sim/tests/sim/parcel_floods.rs` counts the goodput. `a_lookup_of_large_scans_reads_each_about_once` in `machine/races/index_pace.rs` and `a_burst_of_cold_large_reads_reads_each_page_about_once` in `machine/races/memory.rs` count the reads.
+**Tests.** `ten_times_the_peak_of_lookups_of_large_scans_serves_as_many_whole_answers` in `crates/sim/tests/sim/parcel_floods.rs` counts the goodput, which without the last three fixes was one whole answer in four seconds. `a_lookup_of_large_scans_reads_each_about_once` in `machine/races/index_pace.rs` and `a_burst_of_cold_large_reads_reads_each_page_about_once` in `machine/races/memory.rs` count the reads.
