@@ -853,7 +853,7 @@ On `871996fb` the balancer misses the old limits of both tests. It was not mende
 | Test | Verdict |
 |---|---|
 | `a_busy_edge_soon_goes_round_a_small_cluster` | Weaker. It demanded a peak below 1.3 after twelve seconds. It then took the best of eleven readings, so a balancer that levels the machines once and stops would pass. The peak is 1.02 after 10 s, 1.35 after 12 s and 1.42 after 13 s. The test now also demands less than 1.3 at every second from 17 to 24, a span that we chose after seeing the run |
-| `balance_follows_the_busy_depot_and_data_stays_even` | Weaker. Seed 0 had to meet each limit, and now two good runs can hide a bad one. Two of its three runs miss one: seed 0 has a peak of load of 3.53 against 3.12, and seed 1 a peak of data of 1.37 against 1.3 |
+| `balance_follows_the_busy_depot_and_data_stays_even` | Weaker. Seed 0 had to meet each limit, and now two good runs can hide a bad one. Two of its three runs miss one: seed 0 has a peak of load of 3.53 against 3.12, and seed 1 a peak of data of 1.37 against 1.3. **It is strict again:** each of three seeds must meet each limit. All of fourteen did, with no change aimed at it |
 
 ### As strict
 

@@ -76,6 +76,8 @@ That constant rests on one kind of computer, with one core for each node and pip
 
 ## What is left
 
+[Later work](collapse.md) found why a return did not end the shedding, and changed when a copy gives way.
+
 - **The planner moves edges between leaders that are all full.** In both runs that shed, the spells of shedding were those with 26 to 195 handoffs in 10 s, and nothing was shed in the spells with a few. One survivor then had 231,000 requests a second and the other 90,000.
   We do not know which began first. One seed of [bug 503](bugs/503-requests-fail-after-a-host-fails.md) has shown the same in the simulator.
 - **A return after a kill still passes 100 ms in most runs.** Catching up from the log does not give way, and a node with one core shares it with its checkpoints.
