@@ -42,13 +42,27 @@ There, at 90% of the survivors' limit, a machine that had been killed, frozen or
 
 ## Measurements
 
-MEASUREMENTS
+`e04f9ff2` and `dbeb02b0`, which also has some other work on speed, took turns on a 32-core EPYC. Four clusters ran at once, on eight cores each, and one to five cores were stolen. These are the millions of requests that were shed.
+
+| Case | Before | After |
+|---|---|---|
+| 360,000/s, frozen for 30 s, and 22 s more | 5.0, 2.2, 2.4 | 0.47, 0.61, 0.74 |
+| The same at 400,000/s | 7.2, 4.4, 4.3 | 2.1, 2.8, 2.1 |
+| The same at 440,000/s | 8.5, 5.7, 5.4 | 4.5, 4.5, 4.2 |
+| 500,000/s, frozen twice for 5 s | 4.8, 2.5, 2.7 | 2.0, 2.0, 2.2 |
+| 440,000/s, killed and then frozen for 5 s each | 2.0, 1.0, 0.98 | 1.3, **1.2, 1.0** |
+
+In the 22 s after a long freeze, the old build finished no group's copy, and the new one two to four.
+
+**We chose the rates badly.** All were at or over the survivors' limit on that computer: even at 360,000, waits passed a second before the return in every run. So these runs show less shedding in an overload, and no gain in the last case. **They do not show that nothing fails at 90% of that limit.**
+That has been seen only in the simulator, and in two single runs on the shared computer: a freeze and a cut of 5 s at 430,000 a second, with a slowest request of 324 ms, and a kill of 18 s at 390,000 with a cache of 96 MiB, with 371 ms. The old build passed the first too.
 
 ## What is left
 
-- **Survivors that are over their limit still shed,** until the first group has been copied. That takes about a fifth of the absence.
+- **Survivors that are over their limit still shed,** at least until the first groups have been copied, and the copy itself can tip those that are just at it.
 - **A long copy is bound by its floor of 40 MiB/s at the receiver,** which had used only a fifth of its core. Sending stored pages as they are would make it cheaper for the survivors.
 - **A deficit falls on the busiest group alone,** since one client's windows grow to equal sizes. A quarter of a second of the whole load showed as waits of 1.6 s.
 - **The planner spreads edges as soon as a group is whole,** often over a hundred in a second, before the leads have come back.
 - **The stall of 5 s in a zone's cut at full size** did not show with 45 nodes, three proxies and TLS on one computer. The slowest request took 789 ms.
+- No test covers the order of the copies, the patience with cold pages, or that snapshots do not give way. We wrote one for the last, which passed without the change.
 - No real run was longer than 55 s of absence.

@@ -17,6 +17,7 @@ A short copy does not give way, and a voter's long one gives way for only 2 s of
 
 ## Cost
 
+Survivors that are at or over their limit [still shed requests](../collapse.md#measurements) around the return, though mostly fewer.
 Survivors that are over their limit give about an eighth of their time to the copy. A busy machine that keeps pausing gets its leads back sooner, and so stalls its clients up to three times before it serves a term.
 
 ## Test
