@@ -54,3 +54,7 @@ So one client makes one write of a key for each round trip. A put whose turn doe
 ## Test
 
 `clients/python/tests/test_order.py`, and the case `839-write-beneath-a-cancelled-task.py` that first showed it.
+
+## Since then
+
+The fix of [bug 865](865-write-of-an-aborted-task-replaces-the-next.md) has moved the order of single writes into the Rust client's driver, which keeps it for Rust too.

@@ -215,11 +215,18 @@ def test_a_signal_ends_a_write_which_the_next_shuts_out_and_that_of_another_thre
 
 
 def test_a_signals_handler_writes_the_key_of_the_call_that_it_has_interrupted(shared: Cluster) -> None:
+    """Bug 866."""
     key, tap = Key(7, 4, "P"), Wiretap(shared.proxy)
     tap.fate_of, armed = for_value(b"interrupted", Fate.HOLD), [True]
+
+    def put_last() -> int:
+        tap.fate_of = lambda _: Fate.PASS
+        return client.put(key, b"last")
+
     with Client(tap.address, timeout=PATIENCE_S) as client:
-        with pytest.raises(Interruption), interrupting_every(0.01, lambda: tap.writes and armed and armed.pop() and client.put(key, b"last")):
+        with pytest.raises(Interruption), interrupting_every(0.01, lambda: tap.writes and armed and armed.pop() and put_last()):
             client.put(key, b"interrupted")
+        tap.deliver_held()
         assert client.get(key) == b"last"
 
 

@@ -1,9 +1,12 @@
 """One client's writes of a key land in the order in which they began, whether or not it has heard of a cancellation (bug 839)."""
 
 import asyncio
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+from types import FrameType
 
 import pytest
 from cluster import PATIENCE_S, Cluster, until
@@ -112,10 +115,51 @@ def test_a_write_waits_for_another_threads_of_its_key_also_through_a_view_and_no
         assert own.get(key) == b"next"
 
 
+def test_calls_of_one_write_wait_in_the_rust_client_which_sends_only_the_last_of_its_plain_puts(shared: Cluster) -> None:
+    """Bug 868. There they also share the refusal of a range that is down."""
+    key, tap = Key(25, 1, "P"), Wiretap(shared.proxy)
+    tap.fate_of = for_value(b"0", Fate.HOLD)
+
+    async def main() -> None:
+        async with AsyncClient(tap.address, timeout=PATIENCE_S) as own:
+            await own.get(key)
+            puts = asyncio.gather(*[asyncio.create_task(own.put_many({key: b"%d" % n})) for n in range(50)])
+            for _ in range(1000):
+                await asyncio.sleep(0)
+            tap.fate_of = lambda _: Fate.PASS
+            await puts
+            assert set(map(value_of, tap.writes)) == {b"0", b"1", b"49"} and await own.get(key) == b"49"
+
+    asyncio.run(main())
+
+
+def test_no_key_stays_blocked_after_a_signal_has_ended_the_count_of_turns(shared: Cluster) -> None:
+    """Bug 867."""
+
+    def interrupt(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code.co_name == "_count_turn":
+            raise KeyboardInterrupt
+
+    async def connect() -> AsyncClient:
+        return AsyncClient(shared.addresses, timeout=PATIENCE_S)
+
+    with closing(asyncio.new_event_loop()) as loop:
+        own, key = loop.run_until_complete(connect()), Key(26, 1, "P")
+        first = loop.create_task(own.put(key, b"first"))
+        sys.setprofile(interrupt)
+        try:
+            with pytest.raises(KeyboardInterrupt):
+                loop.run_until_complete(first)
+        finally:
+            sys.setprofile(None)
+        assert loop.run_until_complete(first) < loop.run_until_complete(own.put(key, b"next"))
+        loop.run_until_complete(own.close())
+
+
 def test_the_wait_for_earlier_writes_ends_with_the_timeout_or_with_the_client() -> None:
     async def main() -> None:
         async with AsyncClient("127.0.0.1:1", timeout=0.2) as own:
-            earlier = own._core.put(b"key", b"never ends")
+            earlier = own._core.put_many([(b"key", b"never ends"), (b"other key", b"")])
             assert earlier.poll(own._waiter._bell, 1 << 60) is None
             with pytest.raises(Refused, match="earlier writes of the same key"):
                 await own.put(b"key", b"v")

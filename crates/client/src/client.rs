@@ -1,7 +1,7 @@
 //! The handle that applications hold.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
-use crate::driver::{Answer, Call, Caller, Driver};
+use crate::driver::{Answer, Call, Caller, Driver, DroppedWrites};
 use crate::heritage::{Heritage, Learnt};
 use crate::tables::KeySpace;
 use crate::under_way::{Change, HALTED};
@@ -22,6 +22,8 @@ use crate::{AdminConnection, Binding, ClusterAddress, Error, Pages, Principal, R
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 pub const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
+
+pub(crate) const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -57,16 +59,16 @@ pub struct Location {
 
 /// A client of one cluster. Clones share its connections, routes, windows and queues.
 ///
-/// Calls that are under way together may take effect in any order. No further attempt is made of a call whose
-/// future has been dropped. That does not undo a write: its outcome is then unknown. But it cannot replace one that
-/// this client begins afterwards.
+/// Writes that share a key are made in the order in which they began. Other calls that are under way together may take effect in
+/// any order. No further attempt is made of a call whose future has been dropped. That does not undo a write: its outcome is then
+/// unknown. But it cannot replace one that this client begins afterwards.
 #[derive(Clone, Debug)]
 pub struct Client {
     /// The driver empties it as fast as it can, and ends each call by its deadline.
     calls: mpsc::UnboundedSender<Call>,
     driver: AbortHandle,
     /// See [`Client::shut_out_dropped_writes`].
-    has_dropped_writes: Arc<AtomicBool>,
+    dropped_writes: Arc<DroppedWrites>,
     lane: Lane,
     pub(crate) timeout: Duration,
     patience: Duration,
@@ -134,13 +136,13 @@ impl Client {
         }
         let (calls, inbox) = mpsc::unbounded_channel();
         let driver = Driver::new(router, inbox, binding.clone(), tls.clone(), learnt.clone());
-        let has_dropped_writes = driver.has_dropped_writes.clone();
+        let dropped_writes = driver.dropped_writes.clone();
         let driver = tokio::spawn(driver.run()).abort_handle();
         let lane = new_lane(max_in_flight);
         Ok(Client {
             calls,
             driver,
-            has_dropped_writes,
+            dropped_writes,
             lane,
             timeout,
             patience: Duration::ZERO,
@@ -168,7 +170,7 @@ impl Client {
     /// Keeps each write whose future has been dropped from replacing one that this client begins from now on. Dropping
     /// does this by itself, except for the writes that a client passes on for others.
     pub fn shut_out_dropped_writes(&self) {
-        self.has_dropped_writes.store(true, Ordering::Release);
+        self.dropped_writes.report();
     }
 
     /// Returns what keeps this client to its cluster, for other clients to share.
@@ -450,7 +452,6 @@ impl Client {
         op: Op,
         seen: Seen,
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
-        const STOPPED: &str = "the client is closed, or the runtime on which it was made has stopped";
         let (mut op, misuse) = match self.reads_at.as_ref() {
             None => (op, None),
             Some(at) => at
@@ -461,8 +462,7 @@ impl Client {
         let writes = matches!(op, Op::Write { .. });
         let (reply, answer) = oneshot::channel();
         let is_own_write = matches!(op, Op::Write { id: None, .. }) && self.principal.is_none();
-        let mut answer =
-            Awaited { answer, if_dropped: is_own_write.then(|| self.has_dropped_writes.clone()) };
+        let mut answer = Awaited { answer, if_dropped: is_own_write.then(|| self.dropped_writes.clone()) };
         let wants_failure = op.changes().is_some();
         let grace = self.patience.saturating_sub(self.timeout);
         let change = (writes && self.outwaits_writes).then(|| Change::begin((deadline + grace).into_std()));
@@ -480,6 +480,7 @@ impl Client {
             change,
             earlier_gaps: Duration::ZERO,
             space: self.space.clone(),
+            ticket: None,
         };
         let is_sent = !is_halted
             && misuse.is_none()
@@ -516,8 +517,8 @@ impl Client {
 /// The answer to a call.
 struct Awaited {
     answer: oneshot::Receiver<Result<Answer, Error>>,
-    /// It is raised if the caller leaves first. See [`Client::shut_out_dropped_writes`].
-    if_dropped: Option<Arc<AtomicBool>>,
+    /// It is told if the caller leaves first. See [`Client::shut_out_dropped_writes`].
+    if_dropped: Option<Arc<DroppedWrites>>,
 }
 
 impl Awaited {
@@ -528,10 +529,10 @@ impl Awaited {
 
 impl Drop for Awaited {
     fn drop(&mut self) {
-        if let Some(flag) = &self.if_dropped {
-            // The driver must find the call abandoned by the time that it sees the flag.
+        if let Some(dropped_writes) = &self.if_dropped {
+            // The driver must find the call abandoned by the time that it hears of this.
             self.answer.close();
-            flag.store(true, Ordering::Release);
+            dropped_writes.report();
         }
     }
 }

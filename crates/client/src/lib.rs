@@ -48,6 +48,8 @@ mod feed_cursors;
 mod feed_steps;
 mod heritage;
 mod key_text;
+#[doc(hidden)]
+pub mod order;
 mod parcels;
 mod principal;
 mod read_ahead;

@@ -107,7 +107,7 @@ async fn writes_in_doubt_keep_no_other_call_waiting() {
         _ => Outcome::Value(None),
     })
     .await;
-    let puts = futures_util::future::join_all((0..8).map(|_| client.put("dead", "v")));
+    let puts = futures_util::future::join_all((0..8).map(|n| client.put(format!("dead {n}"), "v")));
     let impatient = client.with_timeout(Duration::from_secs(20));
     tokio::select! {
         biased;
@@ -126,7 +126,7 @@ async fn a_healthy_range_is_served_while_puts_for_a_dead_one_are_new() {
     })
     .await;
     assert_eq!(client.get("healthy").await, Ok(None));
-    let puts = futures_util::future::join_all((0..8).map(|_| client.put("dead", "v")));
+    let puts = futures_util::future::join_all((0..8).map(|n| client.put(format!("dead {n}"), "v")));
     let impatient = client.with_timeout(Duration::from_millis(500));
     tokio::select! {
         biased;

@@ -3,20 +3,22 @@
 use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use futures_util::future::{BoxFuture, FutureExt, TryFutureExt};
+use futures_util::future::{BoxFuture, FutureExt, TryFutureExt, poll_immediate};
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rightlink_client::Error;
+use rightlink_client::order::Written;
 
 use crate::convert::{raise, without_collecting};
 use crate::fork::Own;
-use crate::order::{Place, Written, beneath_a_call};
+use crate::order::{Place, Writes, beneath_a_call};
 use crate::running::Running;
 
 /// A blocked call lets Python run the handlers of signals this often.
@@ -34,8 +36,8 @@ pub struct Call {
 
 struct Work {
     future: BoxFuture<'static, Result<Answer, Error>>,
-    /// These come later, so that they are dropped after the future. The next write then finds this one shut out.
-    place: Option<Arc<Place>>,
+    /// The future has it for as long as it may begin a write.
+    place: Weak<Place>,
     running: Arc<Running>,
 }
 
@@ -56,29 +58,37 @@ impl Call {
         running: Arc<Running>,
         read: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
-        Call::new(running.clone(), None, async move {
+        Call::new(running.clone(), Weak::new(), async move {
             running.bind().await?;
             running.unless_closed(read).await
         })
     }
 
-    /// Makes a call that begins once the client's earlier writes of the same keys have ended.
+    /// Makes a call that writes after the client's earlier ones that share a key with it.
     pub fn write<T: Output, F: Future<Output = Result<T, Error>> + Send>(
         running: Arc<Running>,
         written: Written,
+        writes: Writes,
         write: impl FnOnce(Arc<Running>) -> F + Send + 'static,
     ) -> Call {
         let place = Arc::new(running.order.place_for(&running.client, written));
-        Call::new(running.clone(), Some(place.clone()), async move {
-            let running = running.in_turn(&place).await?;
+        Call::new(running.clone(), Arc::downgrade(&place), async move {
+            let running = running.in_turn(&place, writes).await?;
             running.bind().await?;
-            write(running).await
+            let mut write = pin!(write(running));
+            if writes == Writes::One {
+                if let Some(ending) = poll_immediate(&mut write).await {
+                    return ending;
+                }
+                drop(place);
+            }
+            write.await
         })
     }
 
     fn new<T: Output>(
         running: Arc<Running>,
-        place: Option<Arc<Place>>,
+        place: Weak<Place>,
         work: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) -> Call {
         let future =
@@ -119,9 +129,9 @@ impl Call {
         without_collecting(py, || (ending.map_err(raise)?(py)?,).into_py_any(py).map(Some))
     }
 
-    /// Returns `None` unless it is a write that has not ended.
+    /// Returns `None` unless it is a write that has not begun.
     fn hold(&mut self) -> PyResult<Option<Hold>> {
-        let place = self.work().as_ref().map(Own::get).transpose()?.and_then(|work| work.place.clone());
+        let place = self.work().as_ref().map(Own::get).transpose()?.and_then(|work| work.place.upgrade());
         Ok(place.map(|place| Hold { _place: Own::new(place) }))
     }
 

@@ -9,6 +9,7 @@ use futures_util::TryStreamExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyList;
+use rightlink_client::order::Written;
 use rightlink_client::{
     AtomicAction, AtomicOutcome, AtomicStep, Client, ClusterAddress, ClusterId, Condition, Error, Fences,
     Grouping, Revision, ScanRange, Selection,
@@ -19,7 +20,7 @@ use crate::convert::{Data, Exception, Records, all_data, raise};
 use crate::feed::Changes;
 use crate::fork::{self, Own};
 use crate::items::Source;
-use crate::order::Written;
+use crate::order::Writes;
 use crate::running::{Running, Settings, closed};
 use crate::snapshots::{self, ConsistentExport, Keys};
 
@@ -117,12 +118,13 @@ impl Core {
     fn write<T: Output, F>(
         &self,
         written: Written,
+        writes: Writes,
         write: impl FnOnce(Arc<Running>) -> F + Send + 'static,
     ) -> PyResult<Call>
     where
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
-        self.running().map(|running| Call::write(running, written, write))
+        self.running().map(|running| Call::write(running, written, writes, write))
     }
 }
 
@@ -203,7 +205,7 @@ impl Core {
     }
 
     fn put(&self, key: Data, value: Data) -> PyResult<Call> {
-        self.write(Written::key(&key.0), async |on| {
+        self.write(Written::key(&key.0), Writes::One, async |on| {
             Ok(on.client.put_returning_revision(key.0, value.0).await?.map_or(0, |new| new.0))
         })
     }
@@ -212,7 +214,7 @@ impl Core {
     fn put_if(&self, key: Data, value: Data, revision: Option<u64>) -> PyResult<Call> {
         let condition =
             revision.map_or(Condition::Absent, |revision| Condition::Revision(Revision(revision)));
-        self.write(Written::key(&key.0), async move |on| {
+        self.write(Written::key(&key.0), Writes::One, async move |on| {
             Ok(on.client.put_if(key.0, value.0, condition).await?.map(|new| new.0))
         })
     }
@@ -222,24 +224,28 @@ impl Core {
             records.iter().map(|record| record.extract().map(|(Data(key), Data(value))| (key, value)));
         let records = records.collect::<PyResult<Vec<_>>>()?;
         let keys = records.iter().map(|(key, _)| key.clone()).collect();
-        self.write(Written::Each(keys), async |on| Ok(exceptions(on.bulk.put_many(records).await)))
+        self.write(Written::Keys(keys), Writes::of_batch(records.len()), async |on| {
+            Ok(exceptions(on.bulk.put_many(records).await))
+        })
     }
 
     fn delete(&self, key: Data) -> PyResult<Call> {
-        self.write(Written::key(&key.0), async |on| on.client.delete(key.0).await)
+        self.write(Written::key(&key.0), Writes::One, async |on| on.client.delete(key.0).await)
     }
 
     fn delete_if(&self, key: Data, revision: u64) -> PyResult<Call> {
-        self.write(Written::key(&key.0), async move |on| {
+        self.write(Written::key(&key.0), Writes::One, async move |on| {
             on.client.delete_if(key.0, Condition::Revision(Revision(revision))).await
         })
     }
 
     /// Returns the new revision, or else zero and a key whose condition failed.
     fn atomic(&self, steps: Vec<Step>) -> PyResult<Call> {
-        let keys = steps.iter().map(|Step(key, ..)| key.0.clone()).collect();
-        self.write(Written::Together(keys), async |on| {
-            Ok(match on.client.atomic(steps.into_iter().map(Into::into)).await? {
+        let steps = Vec::from_iter(steps.into_iter().map(AtomicStep::from));
+        let changes = steps.iter().filter(|step| step.action != AtomicAction::Check);
+        let keys = changes.map(|step| step.key.clone()).collect();
+        self.write(Written::Keys(keys), Writes::One, async |on| {
+            Ok(match on.client.atomic(steps).await? {
                 AtomicOutcome::Written(revision) => (revision.0, None),
                 AtomicOutcome::ConditionFailed { key, .. } => (0, Some(key)),
             })
@@ -248,12 +254,16 @@ impl Core {
 
     fn delete_many(&self, keys: &Bound<'_, PyList>) -> PyResult<Call> {
         let keys = all_data(keys)?;
-        self.write(Written::Each(keys.clone()), async |on| Ok(exceptions(on.bulk.delete_many(keys).await)))
+        self.write(Written::Keys(keys.clone().into()), Writes::of_batch(keys.len()), async |on| {
+            Ok(exceptions(on.bulk.delete_many(keys).await))
+        })
     }
 
     fn delete_range(&self, start: Data, end: Data) -> PyResult<Call> {
         let range = Fences::new(&start.0, Some(&end.0));
-        self.write(Written::Range(range), async |on| on.client.clear(start.0, Some(end.0)).await)
+        self.write(Written::Range(range), Writes::Several, async |on| {
+            on.client.clear(start.0, Some(end.0)).await
+        })
     }
 
     /// Returns each parcel's scans, gap and staleness in milliseconds.

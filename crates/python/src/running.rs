@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 use futures_util::future::{Either, FutureExt, TryFutureExt, select};
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
-use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, FailureKind, Heritage, Options};
+use rightlink_client::order::too_late_for_its_turn;
+use rightlink_client::{Bulk, Client, ClusterAddress, Credentials, Error, Heritage, Options};
 use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 use tokio::sync::watch;
 
-use crate::order::{Order, Place, Written};
+use crate::order::{Order, Place, Writes};
 
 pub struct Settings {
     pub address: ClusterAddress,
@@ -115,18 +116,14 @@ impl Running {
     }
 
     /// Takes a write's place and waits for its turn. Returns the client with the time that the write then has left.
-    pub async fn in_turn(self: Arc<Running>, place: &Place) -> Result<Arc<Running>, Error> {
+    pub async fn in_turn(self: Arc<Running>, place: &Place, writes: Writes) -> Result<Arc<Running>, Error> {
         let Some(turn) = place.take() else { return Ok(self) };
-        if !matches!(place.written, Written::Together(_)) {
+        if writes == Writes::Several {
             self.unless_closed(turn.map(Ok)).await?;
             return Ok(self);
         }
         let (began, timeout) = (Instant::now(), self.settings.timeout);
-        let too_late = |_| Error::Refused {
-            reason: "this client's earlier writes of the same key have not ended within the timeout".into(),
-            kind: Some(FailureKind::Busy),
-        };
-        self.unless_closed(tokio::time::timeout(timeout, turn).map_err(too_late)).await?;
+        self.unless_closed(tokio::time::timeout(timeout, turn).map_err(|_| too_late_for_its_turn())).await?;
         let client = self.client.with_timeout(timeout.saturating_sub(began.elapsed()));
         Ok(Arc::new(self.narrowed(client)))
     }

@@ -23,7 +23,7 @@ class Client(Handle):
     seconds, for each key or page of a scan, retries included. `tls` is a directory from `rightlink cert issue`,
     with ca.pem, cert.pem and key.pem.
 
-    Writes that share a key are made one at a time, in the order in which they began.
+    Writes that share a key are made in the order in which they began.
     """
 
     get = blocking(_records.get)

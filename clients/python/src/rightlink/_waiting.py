@@ -73,16 +73,18 @@ class Waiter:
         """
         if hold is None:
             return
-        if not self._holds:
-            self._loop.call_soon(self._count_turn)
         self._holds.append((self._turn + DEEPEST_TASK, hold))
+        # The count may be under way, but an exception from a signal's handler may have ended it anywhere.
+        self._loop.call_soon(self._count_turn, self._turn)
 
-    def _count_turn(self) -> None:
+    def _count_turn(self, turn: int) -> None:
+        if turn != self._turn:
+            return
         self._turn += 1
         while self._holds and self._holds[0][0] <= self._turn:
             self._holds.popleft()
         if self._holds:
-            self._loop.call_soon(self._count_turn)
+            self._loop.call_soon(self._count_turn, self._turn)
 
     def _wake(self) -> None:
         for token in self._bell.take():

@@ -45,14 +45,16 @@ async fn racing_increments_lose_no_update() {
     let cluster = Cluster::up(3, "");
     let client = cluster.client().await;
     let first = client.put_returning_revision("count", vec![0]).await.unwrap();
-    let increment = async || loop {
+    // One client would send the writes of a key one at a time.
+    let racers = futures::future::join_all((0..20).map(|_| cluster.client())).await;
+    let increment = async |client: &rightlink_client::Client| loop {
         let entry = client.lookup("count").await.unwrap().unwrap();
         let put = client.put_if("count", vec![entry.value[0] + 1], Condition::Revision(entry.revision));
         if let Some(revision) = put.await.unwrap() {
             return revision;
         }
     };
-    let revisions = futures::future::join_all((0..20).map(|_| increment())).await;
+    let revisions = futures::future::join_all(racers.iter().map(&increment)).await;
     let last = client.lookup("count").await.unwrap().unwrap();
     assert_eq!((last.value[0], Some(last.revision)), (20, revisions.into_iter().max()));
     assert!(!client.delete_if("count", Condition::Revision(first.unwrap())).await.unwrap());

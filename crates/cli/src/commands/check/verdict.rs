@@ -51,7 +51,7 @@ impl Verdict {
             "fanout": self.fanout,
             "leaves": report.leaves(),
             "records": report.records - report.entries,
-        "index_entries": report.entries,
+            "index_entries": report.entries,
             "unposted_splits": report.unposted_splits,
             "stale_copies": report.stale_copies(),
             "most_copies": report.most_copies,

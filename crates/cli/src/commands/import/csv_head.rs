@@ -9,7 +9,7 @@ use crate::notation::KeyForm;
 
 /// The header is looked for in this many lines.
 pub const HEAD_LINES: usize = 100;
-/// A key with so many digits is not the name of a column.
+/// A key with so many digits is not the name of a column, unless it is a word and a number, as `sha256` is.
 const DIGITS_OF_AN_ID: usize = 3;
 
 /// How an input begins.
@@ -150,7 +150,12 @@ fn is_like_a_record(first: &[Cell], later: &[Vec<Cell>]) -> bool {
     };
     let differs_only_in_numbers =
         |(one, other): (&Cell, &Cell)| digits(one) > 0 && pattern(one) == pattern(other);
-    digits(&first[0]) >= DIGITS_OF_AN_ID
+    let key = &first[0].text;
+    let word = key.trim_end_matches(|it: char| it.is_ascii_digit());
+    let may_be_a_name = !word.is_empty()
+        && word.chars().all(char::is_alphabetic)
+        && later.iter().all(|row| row[0].text.len() != key.len());
+    (digits(&first[0]) >= DIGITS_OF_AN_ID && !may_be_a_name)
         || later.iter().any(|row| iter::zip(first, row).any(differs_only_in_numbers))
 }
 

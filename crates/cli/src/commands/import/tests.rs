@@ -572,6 +572,7 @@ fn a_saved_file_of_bytes_gives_the_records_of_a_clean_one() {
         ("a\t1,2,3\n", "a=1,2,3 "),
         ("{5e-17},x\nkey,y", "{5e-17}=x key=y "),
         ("Name,Code", "Name=Code "),
+        ("ABC123,x\nXYZ789,y", "ABC123=x XYZ789=y "),
         ("k9,x\nk10,y", "k9=x k10=y "),
         ("ann,9\nben,10", "ann=9 ben=10 "),
     ] {
@@ -579,7 +580,7 @@ fn a_saved_file_of_bytes_gives_the_records_of_a_clean_one() {
     }
 }
 
-/// Bugs 775 and 855.
+/// Bugs 775, 855 and 869.
 #[test]
 fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
     for (input, cause) in [
@@ -593,6 +594,7 @@ fn an_ambiguous_file_of_bytes_is_refused_with_the_cause() {
         ("name,value\na,1", "line 1: this may be a header or a record"),
         ("Name,Code\nann,17\nben,18", "line 1: this may be a header or a record"),
         ("\nName;Ort\r\nAnna;Leipzig", "line 2: this may be a header or a record"),
+        ("sha256,file\n9f86d081,a.txt", "line 1: this may be a header or a record"),
         ("Column1,Column2\nk1,v1", "line 1: this may be a header or a record"),
         ("SKU,Price 2027\nA-1,3.50", "line 1: this may be a header or a record"),
         ("Name,Address\nann,\"Hall 4\nLeipzig\"", "line 1: this may be a header or a record"),
