@@ -22,7 +22,6 @@ Three independent tests of the whole store, and one of each group of fixes, ende
 
 ## Designs that are not finished
 
-- Two seeds, 76002095 and 88306515, were once refused a snapshot as too old with no cause. In the second, a segment had no voucher for two open pins whose openings had taken over a second, beside many handoffs. The suspect is `Past::joined`, which keeps vouchers only for the pins that its group has.
 - Snapshots, `where` and sweeps still ask all groups by three mechanisms. They share only the go-between for a broken link.
 - Log entries are classified in several matches with no wildcard, and not by one declaration. `depot_from` and its like still take any bytes.
 - The seeded model of merges makes its backups at rest, so it does not catch bug 717. The seeds' judge of snapshots looks for gaps only in the healed cluster.

@@ -221,8 +221,7 @@ impl Pages {
         ids: impl Iterator<Item = PageId> + Clone,
         least_bytes: usize,
     ) -> Result<(), Unread> {
-        let is_missing = |id: &PageId| !self.unstored.contains_key(id) && !self.arrived.contains_key(id);
-        let missing: SmallVec<[PageId; 4]> = ids.clone().filter(is_missing).collect();
+        let missing: SmallVec<[PageId; 4]> = ids.clone().filter(|&id| !self.is_at_hand(id)).collect();
         let Some(&last) = missing.last() else { return Ok(()) };
         if let Some(&damaged) = missing.iter().find(|&&id| self.is_damaged(id)) {
             return Err(Unread::Damaged(damaged));
@@ -241,6 +240,11 @@ impl Pages {
             self.arrived.entry(id).and_modify(|(_, at)| *at = self.ticked_at.max(*at));
         }
         Err(Unread::Reading(last))
+    }
+
+    /// Whether the page's records are in memory. They may be although the disk has since been found to have lost them.
+    pub fn is_at_hand(&self, id: PageId) -> bool {
+        self.unstored.contains_key(&id) || self.arrived.contains_key(&id)
     }
 
     /// Returns how many bytes may be read at a time. They are copied a few times as they are decoded and used.

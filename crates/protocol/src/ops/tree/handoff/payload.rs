@@ -89,6 +89,10 @@ impl PayloadCursor {
                         // The page is being read or repaired.
                         return read_ahead(nodes, &mut env.storage.pages);
                     };
+                    if node.ext.past.is_unreadable(&env.storage.pages) {
+                        // The offer could still read it. Writes are waiting for the run, and none waits for a snapshot.
+                        env.moments |= Moment::HistoryGivenUp;
+                    }
                     push(sender, state, &PayloadItem::Node(image));
                     env.counters.handoff_bytes += node.bytes() as u64;
                     *self = match node.fences().high.key().filter(|high| rest.contains(high)) {

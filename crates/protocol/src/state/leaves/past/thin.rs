@@ -46,6 +46,11 @@ impl Past {
         !pages.damaged().is_empty() && self.pages().any(|page| pages.damaged().contains(&page))
     }
 
+    /// Whether it needs a damaged page that is not at hand either.
+    pub fn is_unreadable(&self, pages: &Pages) -> bool {
+        self.pages().any(|page| pages.damaged().contains(&page) && !pages.is_at_hand(page))
+    }
+
     /// Returns the same past with one layer for each revision, and none of the leaf's `present` records in those. Its pages must be
     /// at hand. A layer that this would not change much is kept as it is, if it `stays_here`.
     fn thinned(&self, present: &Records, stays_here: bool, node: &Node, pages: &Pages) -> Past {
@@ -148,10 +153,10 @@ impl Node {
         Ok(self.image_with_past(pages)?.ext.past)
     }
 
-    /// Does as [`Node::image`], for a node that goes to another machine with its past. Damage to that holds up nothing.
+    /// Does as [`Node::image`], for a node that goes to another machine with its past. If that is unreadable, the node goes without.
     pub fn image_with_past(&self, pages: &mut Pages) -> Result<NodeImage, Unread> {
         let (Some(leaf), past) = (self.leaf(), &self.ext.past) else { return self.image(pages) };
-        if !past.has_layers() || past.is_damaged(pages) {
+        if !past.has_layers() || past.is_unreadable(pages) {
             return self.image(pages);
         }
         pages.request(self.pages_with_past())?;
