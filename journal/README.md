@@ -22,7 +22,7 @@ that the work began from.
 | [snapshots](snapshots.md) | History beside each leaf, only while a snapshot is open, and pins in place of holds |
 | [parcel-index](parcel-index.md) | Each leader indexes its own group, and a lookup asks every group for the rest |
 | [lookups-at-scale](lookups-at-scale.md) | Lookups by parcel share one round, or go by a watermark and say how stale they are |
-| [a-flood-of-lookups](a-flood-of-lookups.md) | Two windows that shed an overload of lookups by parcel, and the collapse that they do not end |
+| [a-flood-of-lookups](a-flood-of-lookups.md) | The windows and queues that shed an overload of lookups by parcel and of large reads |
 | [sorted-index-build](sorted-index-build.md) | The parcel index is built by an external sort, and what its entries cost inserts |
 | [ten-times-the-size](ten-times-the-size.md) | What grows with ten times the machines, the extents or the index |
 | [redo-log-of-entries](redo-log-of-entries.md) | New entries of the parcel index are saved without their leaves, and give way to inserts |
@@ -132,6 +132,7 @@ that the work began from.
 | [many-light-nodes](many-light-nodes.md) | Every run of 60, 90 and 1,000 nodes after edges were gathered, and what got slower |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase, beside what the hardware allows |
 | [the-time-at-format-10](the-time-at-format-10.md) | The same for `d796e2ab`, and whether its tail was a regression |
+| [the-time-at-format-11](the-time-at-format-11.md) | The same after the work on the cost of a request, beside `d796e2ab` on the same hosts |
 | [sixty-machines](sixty-machines.md), [three-hundred-nodes](three-hundred-nodes.md), [peak-on-separate-machines](peak-on-separate-machines.md), [the-target-on-separate-machines](the-target-on-separate-machines.md) | The large runs on separate machines, and where their time went |
 | [returns](returns.md) | Why a machine's return cost more than its death |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
@@ -148,6 +149,10 @@ that the work began from.
 | [follower-reads](follower-reads.md) | One hot depot |
 | [fewer-moves](fewer-moves.md) | What moving requests and responses cost, and guided builds in the packages |
 | [turns-at-the-disk](turns-at-the-disk.md) | Why the logs of a node's shards take turns to commit |
+| [second-thread](second-thread.md) | Followers apply their entries on a second thread, and queued requests stay in place |
+| [a-steady-tail](a-steady-tail.md) | What an aged store does to the tail: purges of the heap, upkeep, cold reads and pinning |
+| [collapse](collapse.md) | Why a machine's return did not end the survivors' overload |
+| [bulk-speed](bulk-speed.md) | Imports, restores and large values beside the release |
 | [what-holds-the-rate-down](what-holds-the-rate-down.md) | The peak, five minutes of load, and the next designs |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
@@ -205,6 +210,9 @@ These are experiments, and designs that lost. Each was made for an earlier commi
 | Patch | Holds | Entry |
 |---|---|---|
 | [a-core-for-each-shard](patches/a-core-for-each-shard.patch) | Pinned shards, connections that follow their requests, and more shards by default | a-core-for-each-shard |
+| [answers-on-the-assistant](patches/answers-on-the-assistant.patch) | Followers' reads on the second thread | second-thread |
+| [pages-during-the-round](patches/pages-during-the-round.patch) | Reading a cold page while the read's round is under way | light-nodes |
+| [pinned-beside-io-threads](patches/pinned-beside-io-threads.patch) | Each machine's thread alone on a core | a-steady-tail |
 | [beats-and-old-greetings](patches/beats-and-old-greetings.patch) | Changes to the machine's thread that were not kept | machine-thread |
 | [bulk-on-the-clients-thread](patches/bulk-on-the-clients-thread.patch) | Python's `put_many` and `get_many` on one thread, with shared buffers | python-over-rust |
 | [capacities-in-recovery-tests](patches/capacities-in-recovery-tests.patch) | A repair of tests that fail when every disk reports its capacity | room |

@@ -395,8 +395,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [630](630-released-snapshot-is-listed.md) | A released snapshot is still listed | fixed |
 | [641](641-late-replies-are-dropped.md) | Replies that come late to slow readers are dropped | fixed |
 | [660](660-chores-outrun-a-slow-group.md) | Expiry and merges outrun a group that applies its log slowly | fixed |
-| [661](661-stalls-after-twins.md) | A group stops, or a drain does not end, after a machine has had twins | open |
-| [680](680-flood-of-lookups-by-parcel.md) | Too many lookups by parcel all fail, and take other requests with them | open |
+| [661](661-stalls-after-twins.md) | A group stops, or a drain does not end, after a machine has had twins | partly fixed |
+| [680](680-flood-of-lookups-by-parcel.md) | Too many lookups by parcel all fail, and take other requests with them | fixed |
 | [701](701-put-into-a-dropped-table.md) | A put was confirmed into a table that had been dropped and made again | fixed |
 | [702](702-crash-undoes-a-table-drop.md) | A crash made machines forget a drop that they had confirmed | fixed |
 | [703](703-where-shows-other-tables.md) | `where` showed the records of other tables | fixed |
@@ -429,7 +429,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [730](730-renewal-ends-a-follower.md) | Renewing its certificate ended a follower | fixed |
 | [731](731-backup-is-cut-in-the-index.md) | Backups were cut inside the parcel index | fixed |
 | [732](732-full-backup-never-ends.md) | One late scan that expired kept a reader's full backup from ending | fixed |
-| [733](733-deletes-end-a-backup.md) | Deletes of expired scans end a backup that has a hold | open |
+| [733](733-deletes-end-a-backup.md) | Deletes of expired scans end a backup that has a hold | fixed |
 | [734](734-failed-prune-fills-the-disk.md) | A prune that ran out of room kept that room | fixed |
 | [735](735-repeated-merge-forgets-a-retention.md) | A repeated merge neither set nor named a table's retention | fixed |
 | [736](736-merge-after-a-fork-removes-records.md) | A merge after a recovery and a fork removed records that nobody had deleted | fixed |
@@ -495,8 +495,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [796](796-index-build-does-not-give-way.md) | A build of the index does not give way to requests | open |
 | [797](797-returned-machine-is-left-idle.md) | A sound machine that returns from a pause or a cut is left idle | fixed |
 | [798](798-index-build-stops-itself.md) | With many shards and a small cache, a build of the index all but stops | fixed |
-| [799](799-shards-pass-the-memory-bound-in-a-build.md) | With many shards, a build of the index takes a node past its bound on memory | open |
-| [800](800-lookups-of-large-scans-collapse.md) | Lookups of parcels with large scans collapse | open |
+| [799](799-shards-pass-the-memory-bound-in-a-build.md) | With many shards, a build of the index takes a node past its bound on memory | fixed |
+| [800](800-lookups-of-large-scans-collapse.md) | Lookups of parcels with large scans collapse | fixed |
 | [801](801-index-stays-behind-on-an-idle-cluster.md) | After a bulk load the index stays behind on an idle cluster | fixed |
 | [802](802-status-calls-named-machines-down.md) | With hundreds of host names, `status` calls running machines down | fixed |
 | [803](803-a-routes-neighbours-showed-others-keys.md) | A route's neighbours showed others' keys | fixed |
@@ -516,7 +516,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [817](817-follower-stands-still-in-silence.md) | A follower stood still in silence | fixed |
 | [818](818-mixed-compression-fills-small-machines.md) | Small machines that joined were filled, if only some records compressed | fixed |
 | [819](819-large-past-or-failed-read-costs-history.md) | A large past, or one failed read, costs a snapshot its history | fixed |
-| [820](820-history-of-one-full-disk.md) | A snapshot is too old at one leader, although other replicas have its history | open |
+| [820](820-history-of-one-full-disk.md) | A snapshot is too old at one leader, although other replicas have its history | fixed |
 | [821](821-one-caller-takes-all-places-for-snapshots.md) | One caller can take all the places for snapshots | fixed |
 | [822](822-name-is-used-again-in-format-10.md) | Before `upgrade finalize`, a dropped table's name was used again while a cut-off group served it | fixed |
 | [823](823-table-is-refused-at-a-machine-without-mates.md) | A machine whose own groups were down refused to look a table up | fixed |
@@ -535,6 +535,37 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [836](836-sealing-after-a-rewind-destroys-the-snapshot.md) | Half a minute after a rewind had stopped for lack of room, its snapshot was lost | fixed |
 | [837](837-snapshot-of-a-dead-group-is-called-closed.md) | A keep or a release called a snapshot closed while its group was down | fixed |
 | [838](838-status-counts-overwrites.md) | `status` counts overwritten records until a slow pass corrects it | open |
-| [839](839-write-beneath-a-cancelled-task.md) | A write beneath a cancelled task can still replace the next one | open |
-| [840](840-python-aborts-beside-a-foreign-thread.md) | Python still aborts at its exit beside a thread that `threading` did not start | open |
-| [841](841-drain-of-a-dead-node-fills-its-disk.md) | The drain of a dead node fills the disk that it shared | open |
+| [839](839-write-beneath-a-cancelled-task.md) | A write beneath a cancelled task could still replace the next one | fixed |
+| [840](840-python-aborts-beside-a-foreign-thread.md) | Python still aborts at its exit beside a thread that `threading` did not start | fixed |
+| [841](841-drain-of-a-dead-node-fills-its-disk.md) | The drain of a dead node fills the disk that it shared | fixed |
+| [842](842-closed-client-kept-its-thread.md) | A closed Python client kept its thread | fixed |
+| [843](843-repeated-restore-leaves-a-table-empty.md) | A repeated restore leaves a table empty, and exits with 0 | fixed |
+| [844](844-hung-leaf-is-given-up-whole.md) | A leaf whose reads hang is given up with its sound parts | fixed |
+| [845](845-backup-takes-an-unconfirmed-roster.md) | A backup calls itself whole with a roster that nobody has confirmed | fixed |
+| [846](846-remains-go-into-a-second-table.md) | The remains of a lost table go into `recovered-N`, beside the table that a merge has made | fixed |
+| [847](847-rewind-says-that-a-lost-snapshot-can-be-read.md) | `rewind` says that a snapshot can still be read, although its history has gone | fixed |
+| [848](848-recovery-is-advised-during-an-exchange.md) | `status` advises a recovery where a `vouch` would do | fixed |
+| [849](849-status-omits-a-backup-that-a-recovery-ended.md) | `status` says nothing of a backup that a recovery has ended | fixed |
+| [850](850-full-follower-is-ready.md) | A follower whose disk is full is called ready | fixed |
+| [851](851-fresh-start-miscounts-shards.md) | A full follower misjudges its node's files if it has shards | fixed |
+| [852](852-backup-runs-out-of-files.md) | `backup` fails at a low limit on open files | fixed |
+| [853](853-waiting-read-finds-a-dropped-table-empty.md) | A read that waited through a drop found the table empty | fixed |
+| [854](854-table-list-is-old-and-exits-with-0.md) | `table list` printed an old list, and exited with 0 | fixed |
+| [855](855-other-header-is-stored-as-a-record.md) | `import` stored a header such as `Name,Code` as a record | fixed |
+| [856](856-keep-through-a-dropped-table-succeeds.md) | A snapshot was kept through the view of a dropped table | fixed |
+| [857](857-partial-keep-is-called-refused.md) | A keep or a release that had acted on some ranges was called refused | fixed |
+| [858](858-another-name-takes-a-hold-over.md) | Another name with the role `backup` could take a hold over | fixed |
+| [859](859-check-counts-entries-as-records.md) | `check` counted entries of the parcel index as records | fixed |
+| [860](860-messages-print-keys-of-tables-wrongly.md) | Some messages printed a table's keys as scans or as raw bytes | fixed |
+| [861](861-local-up-misses-a-new-node.md) | `local up` could not kill a node that had only just started | fixed |
+| [862](862-a-return-does-not-relieve-the-survivors.md) | A machine that returns to busy survivors stays idle, while they shed requests | fixed |
+| [863](863-steal-time-puts-machines-on-probation.md) | A hypervisor's stalls put sound machines on probation | fixed in simulation |
+| [864](864-handoff-accepted-by-an-old-report-of-room.md) | A group takes records although a member's disk has just become nearly full | fixed |
+| [865](865-write-of-an-aborted-task-replaces-the-next.md) | In Rust, the write of an aborted task could replace the next one | fixed |
+| [866](866-handlers-put-is-replaced.md) | The put of a signal's handler was replaced by the one that it had interrupted | fixed |
+| [867](867-ctrl-c-leaves-keys-blocked.md) | After Ctrl-C, an `AsyncClient` could write each key only once | fixed |
+| [868](868-writes-of-a-key-are-refused-one-by-one.md) | Python's writes of one key took a whole timeout to be refused | fixed |
+| [869](869-header-with-a-number-is-stored.md) | The header `sha256,file` was stored as a record | fixed |
+| [870](870-cold-data-follows-copies-onto-a-full-disk.md) | Balancing can overfill a disk just after set-aside replicas have been copied to it | open |
+| [872](872-handoff-drops-history-at-hand.md) | A handoff drops a leaf's history although the leader has it in memory | fixed |
+| [873](873-history-stays-behind.md) | A leaf moves without the history that only its leader has lost | open |
