@@ -1339,3 +1339,7 @@ These verdicts come from reading, by somebody who wrote none of the changes.
 | `fixed/528-restart-on-a-full-disk.py` | The old demand was wrong once bug 789 was fixed. The run with `behind` is stricter, though it probes only once after the restart, when a machine may be unready for other reasons. The plain run is weaker, since it would pass without the fix of bug 528. The unit test covers that rule, but not that `disk_full` is passed to it |
 
 Somebody who wrote neither read the new tests of a dead range and of gathering. The first is as strict for every machine that has a live group. The second is weaker on a computer that cannot keep the pace, and its twin in the simulator makes the whole demand.
+
+## A planted bug that the seeds caught by luck
+
+One of the 60 seeds of the parcel index caught `WatermarkIgnoresSilence`, and after changes of timing none did. The plant shows only if a whole group falls silent while it owes an entry, and few of those runs have the machines and faults for that. So a new kind of run has them always (`run_indexed_with_silent_groups`). Its 60 seeds must pass without the plant, and one must catch it. Eight of the first 30 did. With partitions alone none of the few that we tried did. The old seeds still run unchanged, and must catch the other four plants. Only the author of this change has read it so far.

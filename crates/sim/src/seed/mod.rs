@@ -189,6 +189,26 @@ pub fn run_watched(seed: u64, detail: Detail) -> Run {
     }
 }
 
+/// Runs one cluster with the parcel index in which groups often fall silent while they owe entries, and others answer lookups.
+/// That takes many machines, many leaves and long faults, which few of [the usual runs](run_indexed) have all at once.
+pub fn run_indexed_with_silent_groups(seed: u64, detail: Detail) -> Run {
+    use nemesis::Mischief::{Crash, Partition, Pause};
+    let mut rng = Rng::with_seed(seed);
+    let suits = |Plan { setup, upkeep, .. }: &Plan| {
+        setup.machines >= 6 && setup.settings.leaf_records <= 8 && setup.costs.is_none() && !upkeep
+    };
+    let plan = Plan {
+        mischief: Crash | Partition | Pause,
+        fault_gap: Duration::from_millis(150),
+        fault_span: Duration::from_millis(700),
+        length: Duration::from_secs(4),
+        has_mirror: true,
+        has_tracker: true,
+        ..Plan::draw_further(1, &mut rng, suits).expect("every seed has one")
+    };
+    run_cluster(plan, detail, &mut rng)
+}
+
 fn run_with_readers(seed: u64, has_tracker: bool, is_sweeping: bool, detail: Detail) -> Run {
     let mut seeds = Rng::with_seed(!seed);
     let draw = [conditions::draw, conditions::draw, loss::draw, upgrade::draw][seeds.usize(..4)];

@@ -169,6 +169,23 @@ fn parcels_are_found_through_faults_moves_losses_and_switches_of_the_index() {
     assert_runs_pass("INDEX_SEEDS", seed::run_indexed);
 }
 
+/// The same with `SILENCE_SEEDS`.
+#[test]
+fn lookups_say_how_stale_they_are_while_groups_are_silent() {
+    assert_runs_pass("SILENCE_SEEDS", seed::run_indexed_with_silent_groups);
+}
+
+#[cfg(debug_assertions)]
+#[test]
+fn a_watermark_that_ignores_silent_groups_is_caught_by_some_seed() {
+    let is_caught = |seed| {
+        let run = || seed::run_indexed_with_silent_groups(seed, Detail::Nothing);
+        let verdict = rightlink_protocol::planted::Bug::WatermarkIgnoresSilence.plant_during(run).verdict;
+        verdict.is_err_and(|violation| violation.broken == rightlink_sim::Broken::History)
+    };
+    assert!((0..60).any(is_caught));
+}
+
 /// The same with `COMBINED_SEEDS`.
 #[test]
 fn the_index_the_feed_and_retention_hold_together_through_stalled_handoffs_drains_and_recoveries() {
@@ -198,7 +215,7 @@ fn tables_with_a_planted_bug_are_caught_by_some_seed() {
 #[test]
 fn an_index_with_a_planted_bug_is_caught_by_some_seed() {
     use rightlink_protocol::planted::Bug;
-    let of_rounds = [Bug::LookupIgnoresBacklog, Bug::LookupJoinsBegunRound, Bug::WatermarkIgnoresSilence];
+    let of_rounds = [Bug::LookupIgnoresBacklog, Bug::LookupJoinsBegunRound];
     for bug in [Bug::IndexForgetsAtElection, Bug::IndexForgetsOnMove].into_iter().chain(of_rounds) {
         let is_caught = |&seed: &u64| {
             let verdict = bug.plant_during(|| seed::run_indexed(seed, Detail::Nothing)).verdict;
