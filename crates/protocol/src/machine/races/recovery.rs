@@ -89,3 +89,21 @@ fn an_older_copy_tells_entries_from_records_by_the_end_of_its_log() {
         trio.run_ms(1000);
     }
 }
+
+/// Bug 871. There the counter follows the time of day, which goes on while the step is being committed.
+#[test]
+fn a_restore_in_format_9_is_answered_after_one_slow_commit() {
+    let mut trio = Trio::in_format(crate::Format::V9, Default::default());
+    let [leader, follower, other] = trio.roles();
+    trio.run_ms(3000);
+    trio.disk(follower).is_stalled = true;
+    trio.disk(other).is_stalled = true;
+    let raise = AdminRequest::RaiseRevisions { key: b"key"[..].into(), past: Default::default() };
+    let request = trio.submit(leader, Op::from(&raise));
+    trio.run_ms(300);
+    assert!(!trio.is_answered(request));
+    trio.sync_one_batch(follower);
+    trio.run_ms(100);
+    assert!(trio.is_answered(request), "it waits for another commit");
+    assert!(matches!(trio.wait(request), Outcome::Admin(_)));
+}

@@ -22,6 +22,9 @@ use crate::{Format, Term, TimeOfDay};
 /// A request that moves revisions on by less time than this is not logged, so that no caller can flood a log with them. A
 /// restore waits for as long if the base has just been set, as it has in a new cluster.
 const LEAST_STEP: Duration = Duration::from_millis(100);
+/// The same for a counter of format 9. Its request is answered only once the counter is within this much of the time of day, so
+/// this must be longer than a slow commit.
+const LEAST_STEP_WITHOUT_BASE: Duration = Duration::from_secs(1);
 
 /// Takes the counter [past any lost history's](crate::roster::Roster::revision_after_leap), once in a term.
 #[derive(Default)]
@@ -77,7 +80,8 @@ pub fn raise(
     let (least, last) =
         (past.min(LATEST_KNOWN).max(env.roster.revision_base()), state.ledger.last_revision());
     // It goes by the earliest clock, since a counter never comes back from the future.
-    let time = Some(clocks[0]).filter(|&time| env.format() < Format::V10 && is_a_step(last, time));
+    let time = Some(clocks[0])
+        .filter(|&time| env.format() < Format::V10 && is_a_step(last, time, LEAST_STEP_WITHOUT_BASE));
     let wanted = time.map_or(least, |time| least.max(revision_at(time)));
     if last >= wanted {
         let keys = state.nodes.extent(Level::LEAF, point)?;
@@ -103,7 +107,7 @@ pub fn raise_base(
     match query.ask {
         Ask::Roster(Change::RaiseRevisionBase { past, time, .. }) => {
             let (base, time) = (env.roster.revision_base(), time.min(earliest));
-            if past > base || is_a_step(base, time) {
+            if past > base || is_a_step(base, time, LEAST_STEP) {
                 proposals.push_for(query, |_| raise(past, time));
             } else {
                 env.answer(query, Answer::Done { outcome: AdminReply::Done.into(), found: None });
@@ -119,8 +123,8 @@ pub fn raise_base(
     }
 }
 
-fn is_a_step(from: Revision, to: TimeOfDay) -> bool {
-    from < revision_at(to.earlier_by(LEAST_STEP))
+fn is_a_step(from: Revision, to: TimeOfDay, least: Duration) -> bool {
+    from < revision_at(to.earlier_by(least))
 }
 
 /// Takes the counter past a revision that a lost history is `known` to have given out. Format 9 has no base that would allow
