@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A backup keeps an expired record until a note names its delete, and [a group's notes are bounded](../holds.md). Any subset of N expired scans may have been deleted, so the cluster must refuse either the deletes or the backup.
 
-**Fix.** Back pressure (`replica/overload/note_room.rs`). While a hold is in force, a leader refuses a delete of expired keys once the notes that the hold has not passed take seven eighths of their room. Nothing is changed, and the refusal says to add an increment. Range deletes have a room of their own, and deletes of live keys never wait. Nor does any once the hold has lapsed or a disk is filling, and `status` then reports the backup if it ends.
+**Fix.** Back pressure (`replica/overload/note_room.rs`). While a hold is in force, a leader refuses a delete of expired keys once the notes that the hold has not passed take seven eighths of their room. Nothing is changed, and the refusal says to add an increment. Range deletes have a room of their own, and deletes of live keys wait only where the group has lost records by itself, as when expired history has been loaded again. None waits once the hold has lapsed or a disk is filling, and `status` then reports the backup if it ends.
 
 | Considered | Why not |
 |---|---|
@@ -19,6 +19,6 @@ Status: fixed.
 
 **Cost.** A group takes about 60,000 such deletes between two moves of a hold, or 1,800 with the longest keys. Each delete costs its leader one more search of the notes, and a put costs one comparison.
 
-**What is left.** Notes that arrive with a handoff, or that a machine drops because it is short of memory, can still pass the room. The increment is then refused, and `status` says so.
+**What is left.** Notes that arrive with a handoff other than [a merge's](877-merged-leaves-end-a-backup.md), or that a machine drops because it is short of memory, can still pass the room. The client adds its advice for a full disk to the refusal. The increment is then refused, and `status` says so.
 
-**Test.** `backup_holds::deletes_of_expired_scans_wait_for_a_backup_that_has_a_hold`, for single keys and for ranges.
+**Test.** `backup_holds::deletes_of_expired_scans_wait_for_a_backup_that_has_a_hold`, for single keys and for ranges. `tests/known-issues/fixed/733-deletes-of-expired-scans-end-a-backup.py` floods three nodes, and goes on until every delete is in the backup.

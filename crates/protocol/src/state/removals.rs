@@ -183,10 +183,10 @@ impl RemovalNotes {
         if self.has_lost(keys) { bytes_of(&keys.low, &keys.high) } else { 0 }
     }
 
-    /// Returns the room that all such notes of this cause take, of those that have at least this revision.
-    pub fn bytes_of_lost_since(&self, cause: Cause, least: Revision) -> usize {
-        let (Some(deletes), all) = (self.by_cause.get(&cause), Fences::all()) else { return 0 };
-        let lost = Vec::from_iter(self.within(Cause::Expiry, &all).chain(self.within(Cause::GiveUp, &all)));
+    /// Returns the room that such notes of this cause take among `keys`, of those that have at least this revision.
+    pub fn bytes_of_lost_since(&self, cause: Cause, keys: &Fences, least: Revision) -> usize {
+        let Some(deletes) = self.by_cause.get(&cause) else { return 0 };
+        let lost = Vec::from_iter(self.within(Cause::Expiry, keys).chain(self.within(Cause::GiveUp, keys)));
         let notes = lost.iter().flat_map(|(keys, _)| deletes.overlapping(keys));
         let mut recent = Vec::from_iter(notes.filter(|(_, (_, revision))| *revision >= least));
         // A range delete may reach over many depots.

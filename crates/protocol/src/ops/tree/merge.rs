@@ -112,7 +112,14 @@ pub struct Merger {
 }
 
 impl Merger {
-    pub fn tick(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+    /// A leaf is not handed to another group while its keys `must_stay`.
+    pub fn tick(
+        &mut self,
+        nodes: &mut Nodes,
+        must_stay: impl Fn(&Fences, &Env) -> bool,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
         self.pleas.retain(|(_, until)| env.now < *until);
         self.adopted.retain(|_, until| env.now < *until);
         let most_pleas = self.pleas.len() + PLEAS_A_TICK;
@@ -131,7 +138,9 @@ impl Merger {
                     self.adopted.remove(&key);
                     due = env.now + TRY_AGAIN;
                 } else if is_remnant(node, nodes) && self.pleas.len() < most_pleas {
-                    self.plead(node.header.fact(nodes.group()), env);
+                    if key.0 > Level::LEAF || !must_stay(node.fences(), env) {
+                        self.plead(node.header.fact(nodes.group()), env);
+                    }
                     due = env.now + PATIENCE;
                 }
             }

@@ -2,11 +2,12 @@
 //!
 //! A backup keeps an expired record until a [note](crate::state::RemovalNotes) names its delete, and a group's notes are bounded. If
 //! one that a [hold](crate::roster::Hold) has yet to pass were dropped, that backup could never be continued. So the delete waits
-//! instead. Only the leader judges this, and no answer depends on it.
+//! instead, as does a merge that would take many such notes to another group. Only the leader judges this, and no answer
+//! depends on it.
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, Revision};
+use rightlink_tree::{Fences, GroupId, Revision};
 use rightlink_wire::{Access, Keys, Write};
 
 use crate::Time;
@@ -17,6 +18,8 @@ use crate::state::{Cause, GroupState, RemovalNotes};
 
 /// Counting goes through all such notes, so the leader adds to its last count for this long.
 const COUNT_LASTS: Duration = Duration::from_secs(1);
+/// An empty leaf may take this much to its neighbour. A group that takes no more deletes still has room for 64 of those.
+const MOST_BYTES_OF_A_MERGE: usize = 8 << 10;
 const CAUSES: [Cause; 2] = [Cause::Delete, Cause::RangeDelete];
 
 pub const NO_ROOM: &str = "the group has as many deletes of expired keys as it can list for a backup. Add an increment to each backup \
@@ -51,7 +54,7 @@ impl NoteRoom {
         };
         self.counted.take_if(|count| count.held_from != held_from || env.now - count.at >= COUNT_LASTS);
         let count = self.counted.get_or_insert_with(|| {
-            let mut bytes = CAUSES.map(|cause| notes.bytes_of_lost_since(cause, held_from));
+            let mut bytes = CAUSES.map(|cause| notes.bytes_of_lost_since(cause, &Fences::all(), held_from));
             let demands = under_way.filter_map(|query| demand_of(query.ask.write()?, notes));
             demands.for_each(|(kind, more)| bytes[kind] += more);
             Count { held_from, at: env.now, bytes }
@@ -61,6 +64,14 @@ impl NoteRoom {
         count.bytes[kind] += if has_room { bytes } else { 0 };
         has_room
     }
+}
+
+/// Whether an empty leaf with these keys must stay in its group until the backups have read its notes. Leaves that have expired
+/// would otherwise all go to one group, which has no room for the notes of several.
+pub fn detains(keys: &Fences, notes: &RemovalNotes, group: GroupId, env: &Context) -> bool {
+    env.roster.held_from(group, env.clock.read(env.now)).is_some_and(|held_from| {
+        CAUSES.iter().any(|&cause| notes.bytes_of_lost_since(cause, keys, held_from) > MOST_BYTES_OF_A_MERGE)
+    })
 }
 
 /// Whether the write may delete anything. Most writes are puts, and this is all that they cost.
