@@ -74,12 +74,13 @@ fn a_stranger_with_a_nodes_old_pid_is_left_alone() {
 /// The launcher stands in for a child that still shows its parent's command line.
 #[test]
 fn a_child_whose_command_line_names_no_node_is_not_said_to_have_exited() {
-    let Fixture { dir, .. } = &fixture();
+    let Fixture { local: other, dir, .. } = &fixture();
     let launcher = ["sh", "-c", "exec sleep 600"].map(String::from).into();
     let host = Host { ip: Ipv4Addr::LOCALHOST, launcher, zone: None };
     let local = LocalCluster::open(dir.path(), &idle_node()).unwrap().on_hosts(vec![host]);
     local.start(&[0]).unwrap();
-    while local.pid(0).is_some() {
+    // Only its parent knows it for the node.
+    while other.pid(0).is_some() {
         std::thread::yield_now();
     }
     let verdict = local.require_running(0);
