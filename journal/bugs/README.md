@@ -572,3 +572,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [874](874-lookups-are-refused-over-long-links.md) | Lookups by parcel are refused over long links | open |
 | [875](875-a-flapping-machine-serves-no-term.md) | A machine that keeps pausing beside congested peers serves no term | open |
 | [876](876-a-scan-closes-its-clients-window.md) | A scan closes the window of its client's other requests | open |
+| [877](877-merged-leaves-end-a-backup.md) | Merges of emptied leaves end a backup that has a hold | fixed |
