@@ -1,6 +1,6 @@
 # Bug 874: lookups by parcel are refused over long links
 
-Status: open. The fix and the tests below are only in [a patch](../patches/long-links-flapping-and-scans.patch), which there was no time to test in full.
+Status: partly fixed.
 
 ## How it showed
 
@@ -11,7 +11,7 @@ With a round trip of 300 ms, the first run exited with 3 after a tenth of them. 
 
 A machine's window of lookups began with 16 places however far its peers were, and the 1,024 lookups of one burst waited for it to grow. It also took all that a search needed beyond the quickest ever for a queue, so longer links closed it to 4 places for half a minute.
 
-## The fix in the patch
+## Fix
 
 The window knows the median round trip of the machine's heartbeats. Two of those are no wait, and a window that has been idle, or whose round trip has just leapt, has room for 500 lookups a second at that distance.
 A round trip counts only between threads that are mostly asleep, and a longer one only while few lookups read. So a flood cannot excuse itself by the delay that it causes.

@@ -1,6 +1,6 @@
 # Bug 875: a machine that keeps pausing beside congested peers serves no term
 
-Status: open. The fix and the tests below are only in [a patch](../patches/long-links-flapping-and-scans.patch), which there was no time to test in full.
+Status: fixed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent reading of the fix of bug 862 found it before any release, and th
 
 All convictions within one time of settling count as one hold, and each return extends that time. That was harmless while a hold lasted until the machine had settled. Since congested peers end it early, a machine that returned more often than every 2.5 s was let off each time, and never made a habit of being away.
 
-## The fix in the patch
+## Fix
 
 A return that follows the early end of a hold counts as another. So the third conviction within a minute brings a term.
 A pause of 0.6 s does not always bring a conviction. One of three simulated runs had three and now has a term. The others had two, and their machine still got its leads back after each of its first four pauses.

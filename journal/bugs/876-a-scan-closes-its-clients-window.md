@@ -1,6 +1,6 @@
 # Bug 876: a scan closes the window of its client's other requests
 
-Status: open. The fix and the tests below are only in [a patch](../patches/long-links-flapping-and-scans.patch), which there was no time to test in full.
+Status: fixed
 
 ## How it showed
 
@@ -10,7 +10,7 @@ An independent reading of the bound on a window's bytes found it before any rele
 
 The bound goes by the mean of the last sixteen answers, and cut the window's size. A few pages of a scan thus left about 140 places, from which the window had to grow again by round trips.
 
-## The fix in the patch
+## Fix
 
 The bound limits what is sent, and leaves the size alone. A few dozen small answers lift it again.
 

@@ -567,9 +567,10 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [868](868-writes-of-a-key-are-refused-one-by-one.md) | Python's writes of one key took a whole timeout to be refused | fixed |
 | [869](869-header-with-a-number-is-stored.md) | The header `sha256,file` was stored as a record | fixed |
 | [870](870-cold-data-follows-copies-onto-a-full-disk.md) | Balancing can overfill a disk just after set-aside replicas have been copied to it | open |
+| [871](871-restore-in-format-9-never-ends.md) | A restore into a cluster of format 9 never ends if commits take over 100 ms | fixed |
 | [872](872-handoff-drops-history-at-hand.md) | A handoff drops a leaf's history although the leader has it in memory | fixed |
 | [873](873-history-stays-behind.md) | A leaf moves without the history that only its leader has lost | open |
-| [874](874-lookups-are-refused-over-long-links.md) | Lookups by parcel are refused over long links | open |
-| [875](875-a-flapping-machine-serves-no-term.md) | A machine that keeps pausing beside congested peers serves no term | open |
-| [876](876-a-scan-closes-its-clients-window.md) | A scan closes the window of its client's other requests | open |
+| [874](874-lookups-are-refused-over-long-links.md) | Lookups by parcel are refused over long links | partly fixed |
+| [875](875-a-flapping-machine-serves-no-term.md) | A machine that keeps pausing beside congested peers serves no term | fixed |
+| [876](876-a-scan-closes-its-clients-window.md) | A scan closes the window of its client's other requests | fixed |
 | [877](877-merged-leaves-end-a-backup.md) | Merges of emptied leaves end a backup that has a hold | fixed |

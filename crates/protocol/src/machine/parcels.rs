@@ -148,7 +148,10 @@ impl ParcelLookups {
 
     /// Queues or refuses the lookups that are ready, and has as many begin to read as the window has room for.
     fn give_turns(&mut self, env: &mut Network) {
-        let (room, mut turns) = (self.window.size().saturating_sub(self.reading.len()), Vec::new());
+        let under_way = self.reading.len();
+        let is_idle = under_way == 0 && self.queue.is_empty();
+        self.window.handle_distance(env.health.distance(env.now, &env.peers), under_way, is_idle);
+        let (room, mut turns) = (self.window.size().saturating_sub(under_way), Vec::new());
         self.queue.turn(env.now, &mut self.ready, room, |_, lookup, waited| turns.push((lookup, waited)));
         env.replies.extend(self.queue.take_refusals());
         for (mut lookup, waited) in turns {

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::Settings;
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Costs, Ended, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Costs, Ended, Fault, Setup, World};
 use rightlink_wire::{Op, Outcome, Where, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -65,19 +65,27 @@ fn a_caller_that_looks_up_few_parcels_is_served_beside_a_flood_at_its_machine() 
     let mut traffic = Traffic::new(on_two_cores(), SMALL, 0, Duration::ZERO)?;
     let entrance = || ClientKind::Smart(vec![traffic.world.machines()[0]]);
     let [flooder, modest] = [entrance(), entrance()].map(|kind| traffic.world.add_client(kind));
-    let mut answers = Vec::new();
-    for nth in 0..8 * 5000 {
-        traffic.look_up(if nth % 250 == 0 { modest } else { flooder });
+    let mut whole = 0;
+    for nth in 0..10 * 5000 {
+        if nth < 8 * 5000 {
+            traffic.look_up(if nth % 250 == 0 { modest } else { flooder });
+        }
         traffic.world.run_for(SECOND / 5000)?;
-        answers.extend(traffic.world.take_all_ended().into_iter().filter(|end| end.client == modest));
+        for end in traffic.world.take_all_ended().into_iter().filter(|end| end.client == modest) {
+            let Ok(Outcome::Whereabouts(page)) = &end.result else { panic!("{end:?}") };
+            assert!(end.took < SECOND, "{end:?}");
+            match &page.gap {
+                None => whole += 1,
+                // The index works off the first scans and spreads, and a caller then asks again. The flood may cause no gap.
+                Some(gap) => {
+                    let causes = ["the index is behind", "keys are moving between two groups"];
+                    assert!(causes.contains(&gap.reason.as_str()), "{gap:?}");
+                    traffic.world.submit(modest, end.op, TIMEOUT);
+                }
+            }
+        }
     }
-    traffic.world.run_for(SECOND)?;
-    answers.extend(traffic.world.take_all_ended().into_iter().filter(|end| end.client == modest));
-    let slowest = answers.iter().map(|end| end.took).max();
-    assert!(answers.iter().all(|end| end.result.is_ok()) && slowest < Some(SECOND), "{slowest:?}");
-    // Some meet a gap while the index works off the first scans and spreads, and a real caller would ask again.
-    let whole = answers.iter().filter(|end| is_whole(end)).count();
-    assert!(answers.len() == 160 && whole >= 120, "{whole} of {}", answers.len());
+    assert_eq!(whole, 160);
     Ok(())
 }
 
@@ -97,6 +105,45 @@ fn long_links_are_not_taken_for_an_overload() -> Result<(), Violation> {
     let [first, later] = [traffic.offer(500, 4)?, traffic.offer(500, 2)?];
     assert!(first.failed + later.failed == 0 && later.whole > 2 * 450, "{first:?} {later:?}");
     traffic.world.check_history()
+}
+
+/// Bug 874. It is what `where --file` asks for at once. The window began too small, and took links that had become longer for a queue.
+#[test]
+fn a_burst_of_lookups_is_served_over_links_that_have_become_long() -> Result<(), Violation> {
+    let mut traffic = Traffic::new(Setup::default(), SMALL, 1, Duration::ZERO)?;
+    traffic.offer(100, 2)?;
+    lengthen_links(&mut traffic.world)?;
+    traffic.offer(0, 5)?;
+    (0..1024).for_each(|_| traffic.look_up(traffic.trackers[0]));
+    let report = traffic.offer(0, 6)?;
+    assert!(report.failed == 0 && report.whole > 900, "{report:?}");
+    Ok(())
+}
+
+/// Bug 874. The window stayed closed for half a minute.
+#[test]
+fn a_steady_caller_is_soon_served_again_when_the_links_become_long() -> Result<(), Violation> {
+    let [onset, later] = look_up_while_links_become_long()?;
+    assert!(onset.failed < 50 && later.failed == 0 && later.whole > 500, "{onset:?} {later:?}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "some were refused")]
+fn known_874_a_steady_caller_is_never_refused_when_the_links_become_long() {
+    let [onset, _] = look_up_while_links_become_long().unwrap();
+    assert!(onset.failed == 0, "some were refused: {onset:?}");
+}
+
+fn look_up_while_links_become_long() -> Result<[Report; 2], Violation> {
+    let mut traffic = Traffic::new(Setup::default(), SMALL, 1, Duration::ZERO)?;
+    traffic.offer(100, 2)?;
+    lengthen_links(&mut traffic.world)?;
+    Ok([traffic.offer(100, 6)?, traffic.offer(100, 6)?])
+}
+
+fn lengthen_links(world: &mut World) -> Result<(), Violation> {
+    world.machines().into_iter().try_for_each(|id| world.inject(Fault::Delay(id, Duration::from_millis(100))))
 }
 
 /// Twelve machines with an index of a few parcels, and their clients.

@@ -121,7 +121,7 @@ impl Windows {
     pub fn room(&self, now: Time, flow: Flow) -> Room {
         match self.windows.get(&flow) {
             Some(window) => Room {
-                places: (window.size_at(now, flow, self.queues_until) as usize)
+                places: (window.size_at(now, flow, self.queues_until).min(window.places_by_bytes()) as usize)
                     .saturating_sub(window.in_flight(flow)),
                 needs: window.time_needed(now),
             },
@@ -185,7 +185,7 @@ impl Windows {
                     }
                 }
             }
-            window.size = window.size.min(window.largest(flow));
+            window.size = window.size.min(largest(flow));
         });
     }
 
@@ -240,6 +240,7 @@ impl Windows {
         let window = &self.windows[index];
         if window.taken == 0
             && window.size == self.new_size(flow, window.first_size)
+            && window.size <= window.places_by_bytes()
             && window.overload.is_calm(now)
         {
             self.windows.swap_remove_index(index);
@@ -269,12 +270,13 @@ impl Window {
         if flow.group.is_some() { self.taken } else { self.taken.min((self.given - self.served) as usize) }
     }
 
-    fn largest(&self, flow: Flow) -> f64 {
-        largest(flow).min(ANSWERS_BYTES / self.answer_bytes.unwrap_or(0.0).max(1.0))
+    /// This bounds what is sent and leaves the size alone, or each page of a scan would make small requests begin slowly again.
+    fn places_by_bytes(&self) -> f64 {
+        (ANSWERS_BYTES / self.answer_bytes.unwrap_or(0.0).max(1.0)).max(1.0)
     }
 
     fn places(&self, flow: Flow) -> usize {
-        (self.size as usize).saturating_sub(self.in_flight(flow))
+        (self.size.min(self.places_by_bytes()) as usize).saturating_sub(self.in_flight(flow))
     }
 
     /// Returns the size with what a silence has added.
@@ -284,7 +286,7 @@ impl Window {
             return self.size;
         }
         let doublings = overdue.div_duration_f64(SILENT_DOUBLING).min(32.0) as u32;
-        self.largest(flow).min(self.size * (1_u64 << doublings) as f64)
+        largest(flow).min(self.size * (1_u64 << doublings) as f64)
     }
 
     /// This shrinks with what is in flight, so refusing by it cannot keep it from being corrected.
@@ -383,4 +385,18 @@ fn large_answers_keep_a_window_small_even_in_a_silence() {
     let served = Feedback::Served { queued: Duration::ZERO, bytes: 64 << 10 };
     windows.release(now + QUEUE_TARGET, flow, place, served);
     assert_eq!(1 + windows.room(now + 10 * SILENT_DOUBLING, flow).places, 128);
+}
+
+/// Bug 876.
+#[test]
+fn a_few_large_answers_do_not_close_the_window_of_many_small_ones() {
+    let (mut windows, now) = (Windows::default(), Time::ZERO);
+    windows.handle_route(now);
+    let flow = Flow { lane: super::Lane::default(), group: Some(rightlink_tree::GroupId(1)) };
+    let places = Vec::from_iter((0..1000).map(|_| windows.occupy(now, flow, 1, MEMORY)));
+    for (nth, place) in places.into_iter().take(100).enumerate() {
+        let bytes = if (10..14).contains(&nth) { 256 << 10 } else { 100 };
+        windows.release(now + QUEUE_TARGET, flow, place, Feedback::Served { queued: Duration::ZERO, bytes });
+    }
+    assert!(windows.room(now + QUEUE_TARGET, flow).places >= 100);
 }

@@ -36,6 +36,8 @@ impl Absence {
     /// Notes that a peer has answered for the first time, or after a silence. Either of the two may have been away.
     pub fn handle_return(&mut self, now: Time) {
         self.settles_at = now + SETTLING;
+        // A machine that was let off early may have taken leads since, so its next hold counts as another.
+        self.was_held &= self.is_held;
     }
 
     /// Returns whether a hold has just ended.
@@ -83,4 +85,17 @@ fn a_hold_lasts_for_as_long_as_the_catching_up_and_a_little_longer() {
     (10..=100).for_each(|second| assert!(!absence.tick(at(second), true, false)));
     assert_eq!(absence.remaining(at(100)), Some(SETTLING));
     assert!(absence.tick(at(103), true, false), "falling behind later is no return");
+}
+
+/// Bug 875. It never settles, so all its returns used to count as one.
+#[test]
+fn a_machine_that_is_let_off_after_each_pause_is_forgiven_only_twice() {
+    let (mut absence, at) = (Absence::default(), |seconds| Time::ZERO + Duration::from_secs(seconds));
+    let forgiven = [10, 12, 14].map(|second| {
+        absence.handle_return(at(second));
+        let is_held = absence.hold(at(second));
+        assert_eq!(absence.tick(at(second + 1), false, true), is_held);
+        is_held
+    });
+    assert_eq!(forgiven, [true, true, false]);
 }

@@ -72,6 +72,11 @@ impl CpuUse {
         1.0 + self.waiting / self.running.max(LEAST_RUNNING)
     }
 
+    /// Whether the thread is asleep for most of the time, so that a message hardly waits for it.
+    pub fn has_time_to_spare(self) -> bool {
+        self.running + self.waiting < BUSY
+    }
+
     /// Whether the thread has to share its cores: it waits for one a good part of the time, however much it runs.
     pub fn is_contended(self) -> bool {
         self.waiting >= HARMFUL_WAITING
@@ -195,6 +200,15 @@ impl Judge {
     /// The latest round trip to `peer`, or zero if none was measured.
     pub fn round_trip(&self, peer: MachineId) -> Duration {
         self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    }
+
+    /// The median round trip to the peers that are alive. That to a busy one says nothing of its link, and counts as none.
+    pub fn distance(&self, now: Time, detector: &Peers) -> Duration {
+        let alive = self.peers.iter().filter(|&(&id, _)| detector.is_alive(now, id));
+        let of_link =
+            |peer: &Peer| if peer.report.cpu.has_time_to_spare() { peer.round_trip } else { Duration::ZERO };
+        let Ranking(round_trips) = Ranking::of(alive.map(|(&id, peer)| (id, of_link(peer))));
+        round_trips.get(round_trips.len() / 2).map_or(Duration::ZERO, |&(_, round_trip)| round_trip)
     }
 
     /// For how long `peer` has been heard without answering this machine's heartbeats.

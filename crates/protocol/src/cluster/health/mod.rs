@@ -284,6 +284,11 @@ impl Health {
         self.judge.round_trip(peer)
     }
 
+    /// The usual round trip to the peers, or zero if the machines are too busy to tell.
+    pub fn distance(&self, now: Time, detector: &Peers) -> Duration {
+        if self.cpu.has_time_to_spare() { self.judge.distance(now, detector) } else { Duration::ZERO }
+    }
+
     /// Why the machine is on probation, and for how much longer if the symptom does not return.
     pub fn probation(&self, now: Time) -> Option<(Symptom, Duration)> {
         self.probation.remaining(now).or_else(|| Some((Symptom::Unresponsive, self.absence.remaining(now)?)))

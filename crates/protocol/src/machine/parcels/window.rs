@@ -6,6 +6,8 @@
 //! It goes by their delay, as FAST TCP does. What a search takes beyond the quickest that its leader has answered is a wait, and the
 //! window is sized to keep that near [`TARGET_WAIT`]. No search moves it by more than its share of a half, so a few that wait for an
 //! election do not close it. It grows only while it is used, since a surge would fill all machines' windows before any search was slow.
+//!
+//! The heartbeats tell the *distance* to other machines. Its round trips are no wait, and a window that has been idle has room for them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +20,8 @@ const FIRST_SIZE: f32 = 16.0;
 const LARGEST_SIZE: f32 = 512.0;
 /// A search takes four turns of the machines on its way, and at the peak each may take 25 ms.
 const TARGET_WAIT: Duration = Duration::from_millis(100);
+/// After an idle time or a leap of the distance, there is a place for each such span of it. At four round trips, that is 500 lookups a second.
+const DISTANCE_A_PLACE: Duration = Duration::from_micros(500);
 /// If a window stays below its first size for this long, the links may have become slower, so they are measured afresh.
 const SMALL_FOR: Duration = Duration::from_secs(30);
 
@@ -26,6 +30,7 @@ pub struct Window {
     size: f32,
     /// The least time in which each leader has answered.
     quickest: BTreeMap<MachineId, Duration>,
+    distance: Duration,
     /// Since when it has been below its first size, if it is.
     small_since: Option<Time>,
 }
@@ -39,13 +44,22 @@ pub struct UnderWay {
 
 impl Default for Window {
     fn default() -> Window {
-        Window { size: FIRST_SIZE, quickest: BTreeMap::new(), small_since: None }
+        Window { size: FIRST_SIZE, quickest: BTreeMap::new(), distance: Duration::ZERO, small_since: None }
     }
 }
 
 impl Window {
     pub fn size(&self) -> usize {
         self.size as usize
+    }
+
+    /// Notes the usual round trip while so many `lookups` read. Many may have lengthened it themselves, on a thin link.
+    pub fn handle_distance(&mut self, distance: Duration, lookups: usize, is_idle: bool) {
+        let before = self.distance;
+        self.distance = if lookups as f32 <= FIRST_SIZE { distance } else { distance.min(before) };
+        if is_idle || self.distance > before + TARGET_WAIT / 2 {
+            self.size = self.size.max(distance.div_duration_f32(DISTANCE_A_PLACE)).min(LARGEST_SIZE);
+        }
     }
 
     /// Notes the end of a search that `began` then. This `leader` has answered it, or else none had time to.
@@ -59,7 +73,8 @@ impl Window {
         if let Some(leader) = leader {
             let quickest = self.quickest.entry(leader).or_insert(took);
             *quickest = took.min(*quickest);
-            wait -= *quickest;
+            // One round trip is to the leader, and one from there to a follower.
+            wait = took.saturating_sub((2 * self.distance).max(*quickest));
         }
         let spare = (1.0 - wait.div_duration_f32(TARGET_WAIT)).max(-1.0);
         if spare < 0.0 || 2 * under_way.lookups >= self.size() {
