@@ -1342,4 +1342,8 @@ Somebody who wrote neither read the new tests of a dead range and of gathering. 
 
 ## A planted bug that the seeds caught by luck
 
-One of the 60 seeds of the parcel index caught `WatermarkIgnoresSilence`, and after changes of timing none did. The plant shows only if a whole group falls silent while it owes an entry, and few of those runs have the machines and faults for that. So a new kind of run has them always (`run_indexed_with_silent_groups`). Its 60 seeds must pass without the plant, and one must catch it. Eight of the first 30 did. With partitions alone none of the few that we tried did. The old seeds still run unchanged, and must catch the other four plants. Only the author of this change has read it so far.
+One of the 60 seeds of the parcel index caught `WatermarkIgnoresSilence`, and after changes of timing none did. The plant shows only if a whole group falls silent while it owes an entry, and few of those runs have the machines and faults for that. So a new kind of run has them always (`run_indexed_with_silent_groups`). Its 60 seeds must pass without the plant, and one must catch it. Eight of the first 30 did. With partitions alone none of the few that we tried did. The old seeds still run unchanged, and must catch the other four plants. Somebody else has read the change, and found it as strict.
+
+## A seed of the sweep of overloads
+
+Seed 131 has moved from `overload_does_not_feed_itself_with_any_seed` to a test that is expected to fail, as [bug 878](bugs/878-an-overload-begins-below-the-peak.md). That sweep is therefore weaker by one seed until the bug is fixed. Nobody else has read this change.

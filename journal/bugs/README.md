@@ -574,3 +574,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, independent tests found 701 
 | [875](875-a-flapping-machine-serves-no-term.md) | A machine that keeps pausing beside congested peers serves no term | fixed |
 | [876](876-a-scan-closes-its-clients-window.md) | A scan closes the window of its client's other requests | fixed |
 | [877](877-merged-leaves-end-a-backup.md) | Merges of emptied leaves end a backup that has a hold | fixed |
+| [878](878-an-overload-begins-below-the-peak.md) | The first seconds of an overload can be served below the peak | open |
