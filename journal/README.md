@@ -151,6 +151,7 @@ that the work began from.
 | [turns-at-the-disk](turns-at-the-disk.md) | Why the logs of a node's shards take turns to commit |
 | [second-thread](second-thread.md) | Followers apply their entries on a second thread, and queued requests stay in place |
 | [a-steady-tail](a-steady-tail.md) | What an aged store does to the tail: purges of the heap, upkeep, cold reads and pinning |
+| [the-packaged-build](the-packaged-build.md) | The guided build beside the last release: the peak, scanners, and five minutes at 600,000 a second |
 | [collapse](collapse.md) | Why a machine's return did not end the survivors' overload |
 | [bulk-speed](bulk-speed.md) | Imports, restores and large values beside the release |
 | [what-holds-the-rate-down](what-holds-the-rate-down.md) | The peak, five minutes of load, and the next designs |
