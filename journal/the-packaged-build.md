@@ -76,3 +76,14 @@ Later commits changed the overload windows and the clients, and have not been ti
 
 **The tail grows with the store's age, and the worst spans come in the fourth minute.** The first and third rounds both passed a second between 190 and 200 s, and rose again between 230 and 240 s. Almost nothing was stolen in the third, which points to the nodes' own work or to the disk under it.
 We did not trace it, nor time the disk during the load. [Sealing](a-steady-tail.md#what-stands-in-the-way) is the first suspect.
+
+## Is the late tail a regression?
+
+Another sitting ran 600,000 a second for 250 s with the release profile, twice for each program in turn, under the generator of `e04f9ff2`. No request failed, and at most 0.06 cores were stolen.
+
+| | The p99, ms | The worst p99 of 10 s |
+|---|---|---|
+| `e04f9ff2`, before the work on speed | 177, 116 | 492, 279 |
+| `492ea83e`, after it | 32, 47 | 61, 90 |
+
+So that work shortened the tail. We do not know why the guided build's runs above were far worse. They had another host, another generator and 50 s more.
